@@ -26,7 +26,7 @@ constexpr std::size_t kSweptInBurst = 16;
 // The ring counts as crowded for this long after a message that was not a guest's fair request.
 constexpr Nanos kCrowdedFor{20'000};
 
-// More reads of the reference than fit in ptp::kStreamSpan. It ends a stream if the reference stands still.
+// More reads of the reference than fit in a stream. It ends one if the reference stands still.
 constexpr int kMostInStream = 100;
 
 // Before validation, so only a hint. The first word is the nonce.
@@ -196,7 +196,7 @@ ptp::Sighting<HostTime> Server::quickest_sighting(const Parcel& request, const P
   faults_.streaming();
   const std::uint64_t checksum = transport::snapshot_of(request.packet).checksum;
   ptp::Sighting<HostTime> quickest{request.entered};
-  const HostTime until = reference_.now() + ptp::kStreamSpan;
+  const HostTime until = reference_.now() + ptp::kLookingSpan;
   for (int looks = 0; looks < kMostInStream; ++looks) {
     const std::optional<Nanos> correction = port.region->to_host.read(checksum);
     faults_.at(Point::kBeforeArrivalStamp, Path::kLane, port.number);
@@ -256,7 +256,7 @@ void Server::stream_sync(const Port& port, std::uint64_t checksum, HostTime left
   for (int stamps = 0; stamps < kMostInStream; ++stamps) {
     const Nanos correction = reference_.now() - left;
     faults_.at(Point::kAfterDepartureStamp, Path::kLane, port.number);
-    if (!port.region->to_guest.write(checksum, correction) || correction > ptp::kStreamSpan) break;
+    if (!port.region->to_guest.write(checksum, correction) || correction > ptp::kStreamingSpan) break;
   }
 }
 

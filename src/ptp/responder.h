@@ -7,9 +7,12 @@
 
 namespace cotime::ptp {
 
-// How long the host looks at a streamed request, and how long it keeps its Sync fresh. A look takes the cache
-// line from the sender, so between dies this is time for two or three.
-constexpr Nanos kStreamSpan{500};
+// How long the host looks at a streamed request. A look takes the cache line from the sender, so between dies
+// this is time for two.
+constexpr Nanos kLookingSpan{500};
+
+// How long it keeps its Sync fresh. The guest must first take in the Sync itself, often with cold caches.
+constexpr Nanos kStreamingSpan = 2 * kLookingSpan;
 
 // `entered` is when the host first saw the request whole; t4 is when it served it.
 [[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale, HostTime entered,

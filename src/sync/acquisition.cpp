@@ -4,14 +4,12 @@
 #include <cmath>
 #include <utility>
 
-#include "sync/lock_detector.h"
-
 namespace cotime::sync {
 namespace {
 
 using namespace std::chrono_literals;
 
-// The estimate needs rounds that lie this far apart, however few come between them.
+// The estimate needs rounds that lie this far apart, unless they have proved a margin by themselves.
 constexpr Nanos kSettling = 100ms;
 
 // Until it rests on this many rounds, it may be hundreds of nanoseconds off, or far more if they were slow.
@@ -101,15 +99,12 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
   if (round.sampled) {
     if (!since_) rounds_ = 1;
     since_ = since_.value_or(proved.at);
-    // A clock that is held short needs some rounds to reach its edge and keep up with it. It settles from
-    // then.
-    if (side_ != Side::kInside && (side_ == Side::kBehind ? low : high).leeway > 0)
-      since_ = proved.at + kPreemption;
     was_wide_ = proved.offset.width() > 2 * real(kSyncedLimit);
     // In an interval that only stalled exchanges have proved, a clock may be far off and not know it.
     const bool near =
         side_ == Side::kInside && proved.offset.width() <= kStalledNs && rounds_ == kSettlingRounds;
-    if (!far_off && proved.at - *since_ >= (round.fit || near ? kSettling : kLongest)) finish();
+    const bool settled = proved.at - *since_ >= (round.fit || near ? kSettling : kLongest);
+    if (!far_off && (settled || (round.fit && round.fresh))) finish();
   }
   // A frequency from a few exchanges may be anywhere in its interval, and soon carries the estimate far off.
   const bool young = proved.frequency.width() > kMatureFrequencyWidth;

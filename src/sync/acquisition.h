@@ -35,6 +35,7 @@ class Acquisition {
     bool sampled = false;
     bool fit = false;        // The lock detector would allow SYNCED.
     bool unsteered = false;  // The clock stands, or runs free.
+    bool fresh = false;      // The proof is too young to hold anything from before a silence.
   };
 
   // A clock that is still on its way keeps to its edge.

@@ -41,10 +41,10 @@ bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth, bool samp
   if (!steady_since_) steady_since_ = now;
   const bool last_chance = kLastChance <= sought && sought < kPromisedRecovery && hold_down_ == 0s;
   if (last_chance && steady_in_all_ >= 2 * kTrial) return true;
-  // A guest has seen only a few gaps when it enters, and short ones say little of the next. So if it has been
-  // kept waiting at all, it must ride out an outage that begins in the middle of its longest.
-  const bool ample =
-      worth >= kLockMargin && (longest_gap_ == 0s || margin.length() >= kRideThrough + longest_gap_ / 2);
+  // A guest has seen little of its host when it enters, and short gaps say little of the next. So it must
+  // ride out an outage that begins in the middle of its longest. Only time with no gap at all earns it less.
+  const Nanos needed = kRideThrough + (longest_gap_ > 0s ? longest_gap_ / 2 : -sought);
+  const bool ample = worth >= kLockMargin && margin.length() >= needed;
   return now - *steady_since_ >= hold_down_ + (ample ? 0s : kTrial);
 }
 

@@ -9,7 +9,7 @@
 
 namespace cotime::sync {
 
-// The holdover margin with which SYNCED is entered. It outlasts a run of poor samples.
+// The least holdover margin with which SYNCED is entered at once. It outlasts a run of poor samples.
 constexpr Nanos kLockMargin = std::chrono::milliseconds{200};
 
 // A slow path never gives that much. This share of it will do, once it has been seen to last.

@@ -138,10 +138,11 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   // A clock that has restarted at a marker has no bound of either kind.
   const bool unsteered = current.free_running ||
                          (current.bound.initial == kUnbounded && current.unchecked.initial == kUnbounded);
+  const bool fresh = now - round.evidence.since() < kRideThrough;
   const StateEstimate target =
       acquisition_
           .aim(round.proved, round.estimate.frequency,
-               {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered})
+               {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered, fresh})
           .value_or(StateEstimate{now, aim, round.estimate.frequency});
   // One with no bound may be standing or slewing back, and the truth may pass it before this model is shown.
   if (current.bound.initial == kUnbounded) acquisition_.forget_lead();

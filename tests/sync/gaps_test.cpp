@@ -156,6 +156,27 @@ TEST(Entering, AHostThatWasBusyBeforeAPauseIsTakenToBeBusyAfterIt) {
   }
 }
 
+// Its margin grows by 35 ms a round, so the one that it enters with shows whether it waited for anything
+// else.
+TEST(Entering, APunctualGuestEntersAsSoonAsItsMarginMakesUpForWhatItHasNotYetSeen) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Rig rig(seed);
+    rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return 90 + world.exponential(10); };
+    for (const char* start : {"boot", "marker"}) {
+      const Nanos began = rig.world.uptime();
+      rig.run(1e-6);
+      enter_with_gaps(rig, 0);
+      const Nanos covered = rig.world.uptime() - began + rig.synchronizer().holdover_margin();
+      EXPECT_GE(covered, 400ms) << start << ", seed " << seed;
+      EXPECT_LE(covered, 500ms) << start << ", seed " << seed;
+      const Tally after = rig.run(1);
+      EXPECT_EQ(after.dropouts + after.broken(), 0);
+      EXPECT_LE(after.worst(), 100);
+      rig.freeze(1);
+    }
+  }
+}
+
 TEST(Entering, OneOutageBeforeAPauseDoesNotSlowTheRecoveryFromIt) {
   Rig rig = on_a_wide_path(1);
   rig.run(3);

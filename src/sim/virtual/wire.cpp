@@ -19,8 +19,8 @@ constexpr Nanos kLeastOwnedCrossing = 100ns;
 constexpr double kOwnedShare = 0.6;
 // A sender that streams always owns it, and writes a stamp this often. The receiver has time for a few looks.
 constexpr Nanos kRefresh = 30ns;
-constexpr int kLooks = 3;
-constexpr Nanos kBetweenLooks = ptp::kStreamSpan / kLooks;
+constexpr int kLooks = 2;
+constexpr Nanos kBetweenLooks = ptp::kLookingSpan / kLooks;
 constexpr Nanos kWork = 60ns;  // To handle one message.
 // While it serves a backlog, the daemon looks at the ring only this often.
 constexpr double kLookAheadNs = 250;
@@ -143,7 +143,7 @@ void Wire::answer(const Packet& request, Nanos entered, Nanos served, const Free
         ptp::sync_for({kVirtualTimescale, association_.guest.port}, ++sync_id_, stamp, streamed_);
     const Nanos committed = left + freeze.at(kAfterDepartureStamp, 0);
     const Nanos stall = freeze.at(kAfterDepartureStamp) + freeze.at(kAfterSyncCommit);
-    const Nanos stream = streamed_ && stall == 0ns ? ptp::kStreamSpan : 0ns;
+    const Nanos stream = streamed_ && stall == 0ns ? ptp::kStreamingSpan : 0ns;
     post(committed, sync, request.nonce).refreshed = {left, left + stream};
     send(left + stall + stream, ptp::follow_up_for(sync, kVirtualStart + left));
   });
