@@ -6,7 +6,7 @@ from lab import DISORDER_AFTER_LOSS
 WITHOUT_DROPOUTS = ["isolation/scribble", "isolation/flood", "dropouts/saturated-ring",
                     "dropouts/second-daemon", "cases/stalled-writer", "cases/best-setup"]
 OTHERS = ["cases/counter-jumps", "cases/recreated-regions", "cases/paused-actuator", "cases/power-loss",
-          "cases/two-threads", "cases/lost-files"]
+          "cases/two-threads", "cases/lost-files", "cases/slow-legs"]
 # It loses files while the agent is dead, and cuts a region while the daemon is.
 KNOWN_BUGS = {"cases/lost-files": [DISORDER_AFTER_LOSS]}
 
@@ -24,6 +24,11 @@ def test_no_guest_drops_out(run):
 @pytest.mark.parametrize("name", ["dropouts/saturated-ring"])
 def test_the_neighbours_really_cost_about_4_us(run):
     assert 3500 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
+
+
+@pytest.mark.parametrize("name", ["cases/slow-legs"])
+def test_no_refreshed_stamp_escapes_a_hidden_delay(run):
+    assert min(guest["bound_ns"]["p50"] for guest in run.report["guests"]) >= 300, run.output
 
 
 @pytest.mark.parametrize("name", ["cases/paused-actuator"])

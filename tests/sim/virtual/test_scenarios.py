@@ -47,6 +47,11 @@ def test_a_one_way_ramp_is_learned_and_used_after_a_reboot(report):
     assert worst(report, "error_worst_ns") < 200
 
 
+@pytest.mark.parametrize("name", ["cases/slow-legs"])
+def test_no_refreshed_stamp_escapes_a_hidden_delay(report):
+    assert min(guest["bound_ns"]["p50"] for guest in report["guests"]) >= 300
+
+
 @pytest.mark.parametrize("name", ["ferrowind"])
 def test_the_long_outage_costs_each_running_guest_one_dropout(report):
     assert report["dropouts_by_cause"]["daemon_outage"] == sum(report["dropouts_by_cause"].values()) == 2 * 22
