@@ -26,6 +26,8 @@
 
 One second would close this bug, but would cost dropouts some twenty times as often as SYNCED is now late.
 
+**With [streams](../streams.md)** the same 200 hosts have 2 late recoveries of 4,596, where they had 69 of 4,308. The ring is not streamed. On it alone, 51 of 1,367 are late, before and after, so the test now uses that.
+
 **Other late recoveries.** Those of 3.31 s on two cores, and 3.14 s in a boot of 1,024 guests, were live runs that left no seed. The first lost 7.9 s of CPU in 17 s. They are not traced.
 Path 700082 and the faults of seed 3867186335 were listed for a dropout just after the daemon's return. On paths.toml and fleet.toml, neither gives an avoidable dropout now, with 0.4.0 or after it.
 

@@ -115,7 +115,8 @@ def test_a_path_of_lucky_exchanges_is_synced_within_3_s(tmp_path):
 def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
     scenario = written(tmp_path, "seconds = 25\nguests = 4\n")
     drawn = sim(scenario, "--virtual", "--random-paths", "--seed", 1260881366, "--print-scenario").stdout
-    sim(written(tmp_path, drawn), "--virtual", "--seed", 1, "--hosts", 16, "--out", tmp_path)
+    on_the_ring = drawn.replace('transport = "both"', 'transport = "ring"')  # With a lane it is far rarer.
+    sim(written(tmp_path, on_the_ring), "--virtual", "--seed", 1, "--hosts", 16, "--out", tmp_path)
     report = json.loads((tmp_path / "report.json").read_text())
     assert {breach["promise"] for breach in report["breaches"]} <= {"recovery_3s"}
     with the_bug():
