@@ -19,4 +19,6 @@ A whole emulated machine runs more instructions between the load and the `RDTSC`
 
 **Fix.** The test's application runs `PAUSE` once it may read. The bracket and the bound are judged as before. The product is unchanged: hardware and KVM keep the fence, and `PAUSE` in every read would make KVM take a reading loop for a spin on a lock.
 
+**In the agent too.** Its receive stamps had the same fault: under `qemu-x86_64`, hurried Syncs were stamped up to 86 ns before they were sent. It now runs `PAUSE` before those, [under the emulator only](../streams.md#the-emulator).
+
 **Test.** None of its own. It is a fault of the emulator, and the table is its evidence.
