@@ -55,3 +55,4 @@ At full size, one run of each on the quiet machine held every promise, with no d
 | `crash-loop` | 12.6 | 46 | 6 |
 
 So a fault that strikes all 512 is still late for the last of them. One thread walks every process tree, and prepares every boot.
+It also still waits for a killed daemon before it signals the applications. In one of four runs of `live_plant`, a power loss was 851 ms late and a crash 363 ms, probably for the same slow death as above.
