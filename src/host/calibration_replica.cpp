@@ -1,5 +1,7 @@
 #include "host/calibration_replica.h"
 
+#include <atomic>
+
 #include "store/disk_thread.h"
 #include "store/host_replica.h"
 
@@ -23,7 +25,11 @@ class CalibrationReplica final : public Service {
     disk_.start(context.options.state, [this](store::Disk& disk) { run(disk); });
   }
 
-  void guests_changed() override { disk_.interrupt(); }
+  // A pass visits every region, so newcomers share the next one if that is soon.
+  void guests_changed() override {
+    guests_changed_ = true;
+    if (idle_) disk_.interrupt();
+  }
   void tick() override { disk_.note_if_hung(); }
 
  private:
@@ -33,11 +39,16 @@ class CalibrationReplica final : public Service {
       const store::SyncResult before = replica.last_result();
       if (!disk.visit([&] { serve(replica, guests); })) return;
       store::log_change(before, replica.last_result());
-      if (!disk.rest(replica.poll_period(std::chrono::steady_clock::now()))) guests = context_.guests();
+      const auto period = replica.poll_period(std::chrono::steady_clock::now());
+      idle_ = period > store::HostReplica::kPollPeriod;
+      if (!idle_ || !guests_changed_) static_cast<void>(disk.rest(period));
+      if (guests_changed_.exchange(false)) guests = context_.guests();
     }
   }
 
   const ServiceContext& context_;
+  std::atomic<bool> guests_changed_ = false;
+  std::atomic<bool> idle_ = true;
   store::DiskThread disk_;
 };
 

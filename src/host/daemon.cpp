@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/kernel_clocks.h"
 #include "host/calibration_replica.h"
 #include "host/event_log.h"
 #include "host/lookout.h"
@@ -44,10 +45,10 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
 }
 
 // Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
-void announce(const PortTable& port_table, records::HostInfo info) {
+void announce(const PortTable& port_table, records::HostInfo info, std::uint64_t admitted_after = 0) {
   transport::restore_header<transport::RingRegion>(port_table.ring->as<transport::RingRegion>().header);
   info.least_period = rounds::least_period(port_table.members.size());
-  for (const Member& member : port_table.members) {
+  for (const Member& member : port_table.admitted_after(admitted_after)) {
     info.guest_id = member.guest_id;
     info.port = member.port;
     info.phase = rounds::phase_of(member.port);
@@ -146,13 +147,20 @@ void run_daemon(const Options& options) {
   const auto period = [&info, longest = platform::supervisor_period().value_or(kTickPeriod)] {
     return std::min(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod, longest);
   };
-  while (!lookout.wait(stop, period(), folder.changes())) {
-    responders.supervise();
+  for (Nanos due = read_clock(CLOCK_MONOTONIC) + period(); !lookout.wait(stop, due, folder.changes());) {
+    const std::uint64_t admissions = folder.admissions();
     if (follow_folder(folder, responders, folder_trouble)) {
       for (const auto& service : services) service->guests_changed();
     }
     if (folder_trouble.stands()) require_no_rival(options.regions);
     strays.follow(views_of(*responders.port_table()), folder.refused());
+    // A tick visits every region, which a guest that comes or goes need not wait for, nor cause.
+    if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !lookout.stirred()) {
+      lookout.welcome(responders.port_table()->admitted_after(admissions));
+      announce(*responders.port_table(), info, admissions);
+      continue;
+    }
+    responders.supervise();
     const ReferenceState state = responders.report().reference;
     if (info.reference != state) log_reference(state);
     info.reference = state;
@@ -167,6 +175,7 @@ void run_daemon(const Options& options) {
     const std::uint64_t beats = responders.heartbeats();
     if (beats != heartbeats && !responders.one_has_hung()) platform::send_sign_of_life();
     heartbeats = beats;
+    due = read_clock(CLOCK_MONOTONIC) + period();
   }
   platform::end_signs_of_life();
 }

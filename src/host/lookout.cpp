@@ -43,9 +43,9 @@ Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t hos
       counter_(options),
       accountant_(reference.steered(), reference.settable()) {}
 
-bool Lookout::wait(const platform::StopSignal& stop, Nanos time, int also) const {
-  const Nanos glance = serves_vms_ ? kGlancePeriod : time;
-  for (const Nanos end = read_clock(CLOCK_MONOTONIC) + time; !stop.wait(glance, also);) {
+bool Lookout::wait(const platform::StopSignal& stop, Nanos end, int also) const {
+  const Nanos glance = serves_vms_ ? kGlancePeriod : Nanos::max();
+  while (!stop.wait(std::clamp(end - read_clock(CLOCK_MONOTONIC), Nanos::zero(), glance), also)) {
     pollfd other{.fd = also, .events = POLLIN};
     if (read_clock(CLOCK_MONOTONIC) >= end || machine_.stirred() || ::poll(&other, 1, 0) != 0) return false;
   }
@@ -57,11 +57,11 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   reference_.mend();
   const bool new_timescale = timescale_.update();
   if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");
-  const ReferenceState trouble = trouble_in(news, new_timescale);
+  trouble_ = trouble_in(news, new_timescale);
 
   Reference::News& told = reference_.news();
-  if (trouble != ReferenceState::kFine) {
-    told.last_trouble = trouble;
+  if (trouble_ != ReferenceState::kFine) {
+    told.last_trouble = trouble_;
     ++told.troubles;
   }
   told.timescale = info.timescale = timescale_.id();
@@ -74,7 +74,7 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   std::optional<transport::FolderLock> turn;
   if (news.cpu_started) turn.emplace(suspend_notice_.parent_path(), kMarkingPatience);
   for (const Member& member : port_table.members) {
-    tell(member, trouble);
+    tell(member);
     // A marker may follow the lifting at once. By then the agent must know that the reference has not
     // stepped.
     records::HostStatus& host_status = member.region().host_status;
@@ -87,8 +87,15 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   if (news.cpu_started) spdlog::warn("a CPU came online, which can move the TSCs of VMs; they are marked");
 }
 
+void Lookout::welcome(std::span<const Member> newcomers) {
+  for (const Member& member : newcomers) {
+    tell(member);
+    serves_vms_ = serves_vms_ || !is_process(member);
+  }
+}
+
 // It also mends what a guest has written over, which would otherwise outlast that guest's reboot.
-void Lookout::tell(const Member& member, ReferenceState trouble) const {
+void Lookout::tell(const Member& member) const {
   records::HostStatus& host_status = member.region().host_status;
   const records::Signal signal = host_status.signal();
   if (const std::int64_t own = records::own_namespace_word(); host_status.namespace_word != own)
@@ -99,7 +106,7 @@ void Lookout::tell(const Member& member, ReferenceState trouble) const {
   // If the region is in fact being removed, it is voided again when it has gone.
   if (signal.voided() && !member.mapping->replaced()) host_status.signal_word &= ~records::Signal::kVoid;
 
-  if (trouble == ReferenceState::kSuspended || trouble == ReferenceState::kTscWithdrawn) {
+  if (trouble_ == ReferenceState::kSuspended || trouble_ == ReferenceState::kTscWithdrawn) {
     if (!signal.held()) host_status.hold_alarm();
     return;
   }

@@ -20,14 +20,19 @@ class Lookout {
  public:
   Lookout(const Options& options, Reference& reference, std::uint64_t host_id);
 
-  // As StopSignal::wait(). While there are VMs, it also ends as soon as the kernel may have moved their TSCs.
-  [[nodiscard]] bool wait(const platform::StopSignal& stop, Nanos time, int also) const;
+  // As StopSignal::wait(), until CLOCK_MONOTONIC reads `end`. While there are VMs, it also ends as soon as it
+  // is stirred: when the kernel may have moved their TSCs.
+  [[nodiscard]] bool wait(const platform::StopSignal& stop, Nanos end, int also) const;
+  [[nodiscard]] bool stirred() const { return machine_.stirred(); }
 
   // Tells the responders, `info` and each guest's HostStatus.
   void look(records::HostInfo& info, const PortTable& port_table);
 
+  // Tells newcomers what the last look found.
+  void welcome(std::span<const Member> newcomers);
+
  private:
-  void tell(const Member& member, records::ReferenceState trouble) const;
+  void tell(const Member& member) const;
 
   std::filesystem::path suspend_notice_;
   Reference& reference_;
@@ -35,6 +40,7 @@ class Lookout {
   TimescaleKeeper timescale_;
   HostCounter counter_;
   Accountant accountant_;
+  records::ReferenceState trouble_ = records::ReferenceState::kFine;
   bool serves_vms_ = false;
 };
 

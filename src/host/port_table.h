@@ -1,8 +1,10 @@
 // The regions that the daemon serves at one moment.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,7 +28,11 @@ struct Member {
 
 struct PortTable {
   std::shared_ptr<const platform::Mapping> ring;
-  std::vector<Member> members;
+  std::vector<Member> members;  // In the order of their admission.
+
+  [[nodiscard]] std::span<const Member> admitted_after(std::uint64_t serial) const {
+    return {std::ranges::upper_bound(members, serial, {}, &Member::serial), members.end()};
+  }
 };
 
 }  // namespace cotime::host

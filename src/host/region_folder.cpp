@@ -94,10 +94,12 @@ RegionFolder::Changes RegionFolder::drain_changes() const {
       const auto* const event = reinterpret_cast<const inotify_event*>(at);
       const std::string_view entry = event->len == 0 ? "" : at + sizeof *event;
       at += sizeof *event + event->len;
-      changes.any = true;
       // One with no name is about the folder itself, or says that events were lost.
       changes.everything |= entry.empty();
-      if (!entry.starts_with(transport::kGuestPrefix)) continue;
+      if (!entry.starts_with(transport::kGuestPrefix)) {
+        changes.others |= !entry.starts_with('#');  // The kernel's name for a draft that has none yet.
+        continue;
+      }
       const std::string_view guest = entry.substr(transport::kGuestPrefix.size());
       if (transport::is_guest_name(guest)) changes.guests.emplace(guest);
     }
@@ -111,7 +113,8 @@ bool RegionFolder::refresh() {
   const bool disowned = allow_list_->replaced();  // A mount over the folder gives no event.
   Changes changes = drain_changes();
   changes.everything |= incomplete_ || lost_pages || disowned;
-  if (!changes.everything && !changes.any) return false;
+  only_guests_changed_ = !changes.everything && !changes.others;
+  if (only_guests_changed_ && changes.guests.empty()) return false;
   incomplete_ = true;
   if (disowned) own();
   if (!watched_)

@@ -33,12 +33,17 @@ class RegionFolder {
 
   [[nodiscard]] const PortTable& port_table() const { return port_table_; }
 
+  [[nodiscard]] std::uint64_t admissions() const { return admissions_; }  // The newest member's serial.
+
+  // Whether the last refresh found no change but to guests' entries.
+  [[nodiscard]] bool only_guests_changed() const { return only_guests_changed_; }
+
   // The guests that have an entry in the folder, and are not served.
   [[nodiscard]] std::set<std::string> refused() const;
 
  private:
   struct Changes {
-    bool any = false;
+    bool others = false;      // Entries that are no guest's.
     bool everything = false;  // May have changed.
     std::set<std::string> guests;
   };
@@ -68,6 +73,7 @@ class RegionFolder {
   monitor::Trouble ring_refusal_;
   std::uint64_t lost_pages_ = 0;
   bool incomplete_ = true;
+  bool only_guests_changed_ = false;
 };
 
 }  // namespace cotime::host
