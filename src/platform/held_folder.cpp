@@ -28,6 +28,11 @@ bool is_in_proc(const Descriptor& link) {
 
 bool is_open_to_others(const struct stat& folder) { return (folder.st_mode & (S_IWGRP | S_IWOTH)) != 0; }
 
+bool exposes(const struct stat& step) {
+  return step.st_uid != 0 ||
+         (S_ISDIR(step.st_mode) && is_open_to_others(step) && (step.st_mode & S_ISVTX) == 0);
+}
+
 class Walk {
  public:
   explicit Walk(fs::path goal) : goal_(std::move(goal)) { follow(fs::absolute(goal_ / ".")); }
@@ -55,8 +60,7 @@ class Walk {
   void step(const fs::path& name) {
     Descriptor next = open(name, O_NOFOLLOW);
     const struct stat facts = facts_of(next);
-    exposed_ |= facts.st_uid != 0 ||
-                (S_ISDIR(facts.st_mode) && is_open_to_others(facts) && (facts.st_mode & S_ISVTX) == 0);
+    exposed_ |= exposes(facts);
     if (!S_ISLNK(facts.st_mode)) {
       place_ = std::move(next);
     } else if (is_in_proc(next)) {
@@ -85,6 +89,17 @@ class Walk {
   bool exposed_ = false;
 };
 
+// The usual case, in one call for each name. No lesser user can swap a name that has passed, so none is held.
+bool is_roots_alone(const fs::path& folder) {
+  fs::path way;
+  struct stat facts{};
+  for (const fs::path& name : fs::absolute(folder / ".")) {
+    if (::lstat((way /= name).c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode) || exposes(facts))
+      return false;
+  }
+  return !is_open_to_others(facts);
+}
+
 // Only links need a walk, and the kernel can tell in one call that there are none.
 Descriptor hold(const fs::path& folder) {
   const fs::path whole = fs::absolute(folder / ".");
@@ -110,8 +125,9 @@ void in_held_folder(const fs::path& entry, const std::function<void(const fs::pa
   }
 }
 
-HeldFolder::HeldFolder(const fs::path& folder)
-    : folder_(folder), place_(needs_holding() ? Walk(folder).take_if_exposed() : Descriptor{}) {}
+HeldFolder::HeldFolder(const fs::path& folder) : folder_(folder) {
+  if (::geteuid() == 0 && !is_roots_alone(folder) && needs_holding()) place_ = Walk(folder).take_if_exposed();
+}
 
 fs::path HeldFolder::entry(const fs::path& path) const {
   return exposed() ? path_of(place_) / "." / path.filename() : path;
