@@ -94,8 +94,8 @@ bool is_roots_alone(const fs::path& folder) {
   fs::path way;
   struct stat facts{};
   for (const fs::path& name : fs::absolute(folder / ".")) {
-    if (::lstat((way /= name).c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode) || exposes(facts))
-      return false;
+    way /= name;
+    if (::lstat(way.c_str(), &facts) != 0 || !S_ISDIR(facts.st_mode) || exposes(facts)) return false;
   }
   return !is_open_to_others(facts);
 }

@@ -26,6 +26,9 @@ class StatusChangesTest : public testing::Test {
     std::vector<std::string> summaries;
     for (const nlohmann::json& event : changes.observe(round))
       summaries.push_back(event.at("to").get<std::string>() + " " + event.at("cause").get<std::string>());
+    // The timing thread hands over no other round for certain.
+    EXPECT_TRUE(summaries.empty() || has_news(seen, round.report) || summaries[0].ends_with("agent_started"));
+    seen = round.report;
     return summaries;
   }
 
@@ -33,6 +36,7 @@ class StatusChangesTest : public testing::Test {
 
   StatusChanges changes;
   RoundRecord round;
+  records::GuestReport seen;
 };
 
 TEST_F(StatusChangesTest, ASteadyGuestHasNoEvents) { EXPECT_THAT(step(), IsEmpty()); }

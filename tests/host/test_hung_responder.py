@@ -65,6 +65,22 @@ def test_one_hung_responder_among_four_silences_the_watchdog(plant):
             os.waitpid(responder, WAIT_FOR_THREADS)
 
 
+def test_signs_of_life_go_on_while_a_region_keeps_changing(plant):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as supervisor:
+        supervisor.bind(str(plant.folder / "notify"))
+        supervisor.settimeout(0.001)
+        plant.start_daemon(env={**os.environ, "NOTIFY_SOCKET": str(plant.folder / "notify")})
+        plant.boot("press")
+        region = plant.regions / "guest-press"
+        falls_silent(supervisor, 20)
+        signs, deadline = 0, time.monotonic() + 20
+        while signs < 4:
+            assert time.monotonic() < deadline
+            os.truncate(region, region.stat().st_size)
+            with contextlib.suppress(TimeoutError):
+                signs += supervisor.recv(64).startswith(b"WATCHDOG=1\n")
+
+
 def heralds_of(supervisor):
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
