@@ -32,7 +32,7 @@ The figure is the median CPU of 96 starts, with builds taking turns, by the meth
 | No empty entry in the build tree's library path | −0.2, 0.4 | no; an installed program has none |
 | Binding all symbols at load | 1.0, 0.6 | the packages already do |
 | Drafts with no name (`unnamed-draft.patch`), for fewer turns at the folder's lock | −0.6, −0.5 | no |
-| libstdc++, spdlog, fmt, toml++ and libcotime inside the program (`link-statically`) | 3.9, 3.2 | no |
+| libstdc++, spdlog, fmt, toml++ and libcotime inside the program | 3.9, 3.2 | no, but [later it was](light-agent.md) |
 
 The two changes that were timed and taken gave 0.5 and 1.3 ms together. A third run, with the right to real-time priorities, showed no gain.
 
