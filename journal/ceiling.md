@@ -150,6 +150,9 @@ This is the CPU time of a sleep of 1 ms and one timer, in µs, in three runs on 
 So a thread now keeps its timer. We also looked for a way with no timer. An observer could read the lower of the two models while an offer is pending, but it cannot tell whether the offer was there in time, and would step back if it was not.
 The histories used to take every stall for one that the kernel sees. A new kind has stalls of up to 30 s that only the timer shows.
 
+With these changes, 20,000 fresh histories of each of the 17 kinds passed. Two soaks of 50 s, with six guests, observers and 311 faults, had no wrong or backward reading.
+They still showed young stamps that lose their bound at a loss, and the private epoch whose end is not counted. A read took 1.07 times `clock_gettime` in one run.
+
 ## Tests that changed with the page
 
 The rig lets 262 µs pass after each publication, and a held clock stands at the top of a quantum. Many expected values moved by those amounts. These changes went further.
@@ -160,3 +163,16 @@ The rig lets 262 µs pass after each publication, and a held clock stands at the
 | Gone with their mechanisms | Those of stopped clocks, `PATH.last`, allowances, and an earlier agent on the same page. The models of the page and of handovers |
 | Weaker, and since made as strict again | Questions on a lost page. A handle that cannot follow, in the audit too. One disruption for threads that follow at once |
 | Still weaker | A reading in a private epoch is held only to its own handle's. An observer's binds others only if it is SYNCED. A handle with no agent need not run on alone. One that has met a cut of the region does not see a later marker's date. A hold after a SYNCED reading may lead by 68 µs, where it was 1 µs and 1% of the time since. An upgrade whose old page is lost holds nothing up |
+
+## Why it is not 3,000 lines
+
+We went through both folders again for a mechanism that could go, and found only the list of used consents. What was won back added more than that took away. Each of the larger parts that are left keeps a promise of the manual.
+
+| part | lines, roughly | what would go with it |
+|---|---|---|
+| Loans, read-only mounts and the count of filters | 500 | Containers and sandboxes that have only the clock's folder |
+| Following, and new files under a running agent | 800 | Applications that outlive a lost file with no restart |
+| Questions and retractions | 300 | `found_wrong`, and stamps that lose a false bound |
+| Summaries and the quick read | 300 | A read that costs what `clock_gettime` does |
+
+It would take about three of the four to get to 3,000.
