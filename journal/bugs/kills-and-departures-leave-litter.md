@@ -5,7 +5,7 @@
 **Drafts.** A file is written under a draft's name, linked to its own, and the draft unlinked. A daemon that was killed in between left a `.new-*` file among the regions or in its state folder, for good.
 
 The draft now has no name (`O_TMPFILE`), so the kernel frees it with its process. 1,183 kills at random moments of the daemon's start left none. Sweeping old drafts at a start lost: it needs a way to tell another program's draft from a dead one's.
-A file system without such files, or a sandbox without /proc, still gets a named draft. So does the socket on which an agent lends its descriptors, since a socket cannot be made without a name.
+A file system without such files, or a sandbox without /proc, still gets a named draft. A socket cannot be made without a name, so its draft always has the same one, and the next start takes it over.
 
 **Growth.** The calibration replica kept an account for each region that it had ever heard from. It now drops that of a guest which has left, once its budget of flushes is paid off.
 
