@@ -23,6 +23,7 @@ namespace cotime {
 namespace {
 
 constexpr std::size_t kBatch = 50;
+constexpr Nanos kPrompt = std::chrono::milliseconds{4};
 constexpr std::array kLimitsPpm{100.0, 0.0};
 
 struct Batch {
@@ -35,17 +36,21 @@ struct Tally {
   std::int64_t stamps = 0;
   std::int64_t bounded = 0;
   std::int64_t synced = 0;
+  std::int64_t prompt = 0;  // In a batch that the machine did not hold up.
+  std::int64_t prompt_and_synced = 0;
   std::int64_t dishonest = 0;
   std::int64_t least_bound_ns = INT64_MAX;
   std::int64_t least_bracket_ns = INT64_MAX;
   std::int64_t kernel_ns = 0;  // These two are of the last stamp that had a narrow bracket.
   std::int64_t truth_ns = 0;
 
-  void take(Nanos before, Nanos stamp, const Clock::Reading& reading, Nanos after) {
+  void take(Nanos before, Nanos stamp, const Clock::Reading& reading, Nanos after, Nanos batch) {
     const Nanos time = reading.time.time_since_epoch();
     ++stamps;
     bounded += reading.error != Clock::unbounded;
     synced += reading.status == Clock::Status::synced;
+    prompt += batch <= kPrompt;
+    prompt_and_synced += batch <= kPrompt && reading.status == Clock::Status::synced;
     dishonest += std::max(before - time, time - after) > reading.error;
     least_bound_ns = std::min(least_bound_ns, reading.error.count());
     least_bracket_ns = std::min(least_bracket_ns, (after - before).count());
@@ -54,8 +59,8 @@ struct Tally {
     truth_ns = before.count();
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, stamps, bounded, synced, dishonest, least_bound_ns,
-                                   least_bracket_ns, kernel_ns, truth_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, stamps, bounded, synced, prompt, prompt_and_synced, dishonest,
+                                   least_bound_ns, least_bracket_ns, kernel_ns, truth_ns)
 
 int socket_to_itself() {
   const int loop = ::socket(AF_INET, SOCK_DGRAM, 0);
@@ -104,6 +109,7 @@ std::atomic<bool> tally_wanted = true;
   std::array<Tally, kLimitsPpm.size()> tallies;
   std::array<Nanos, kBatch + 1> before{};
   std::array<Nanos, kBatch + 1> after{};
+  Nanos paired{};
   for (std::size_t turn = 0;; std::this_thread::yield()) {
     if (tally_wanted.exchange(false))
       std::cout << nlohmann::json(std::exchange(tallies, {})) << '\n' << std::flush;
@@ -111,8 +117,9 @@ std::atomic<bool> tally_wanted = true;
     const Nanos seen = after[turn] = truth();
     for (std::size_t i = 0; turn == kBatch && i < kBatch; ++i) {
       for (std::size_t limit = 0; limit < tallies.size(); ++limit)
-        tallies[limit].take(before[i], batch.stamps[i], batch.readings[limit][i], after[i]);
+        tallies[limit].take(before[i], batch.stamps[i], batch.readings[limit][i], after[i], seen - paired);
     }
+    if (turn == kBatch) paired = before[turn];
     while (truth() < seen + kSpacing) continue;
     turn = (turn + 1) % (kBatch + 1);
     before[turn] = truth();
