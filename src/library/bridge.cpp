@@ -62,13 +62,16 @@ std::optional<Bridge::Link> Bridge::link(const Pair& first, const Pair& last) co
 }
 
 void Bridge::take_pair() {
-  // The first try runs on cold caches, and any may be interrupted.
-  constexpr int kTries = 3;
+  // The first try runs on cold caches, and several in a row may be slow. So they go on until one is about as
+  // narrow as earlier pairs have been.
+  constexpr int kLeastTries = 2;
+  constexpr int kMostTries = 16;
   const Nanos setting_before = kernel_.setting();
   Pair next{};
   std::uint64_t narrowest = UINT64_MAX;
   cotime_stamp before = reader_.stamp();
-  for (int attempt = 0; attempt < kTries; ++attempt) {
+  int tries = 0;
+  for (; tries < kLeastTries || (tries < kMostTries && narrowest / 2 > narrowest_); ++tries) {
     const Nanos kernel = kernel_.now();
     const cotime_stamp after = reader_.stamp();
     const std::int64_t from = as_taken(before).time_ns;
@@ -79,6 +82,7 @@ void Bridge::take_pair() {
     }
     before = after;
   }
+  if (tries == kMostTries || narrowest < narrowest_) narrowest_ = narrowest;
   latest_ = as_taken(next.after);
 
   // A step during the tries counts again at the next pair, so that neither link of this one is used.

@@ -65,6 +65,7 @@ class Bridge {
   Nanos setting_;
   std::int64_t doubtful_until_ = INT64_MIN;  // The kernel's clock may have shown any time up to this twice.
   cotime_reading latest_{};
+  std::uint64_t narrowest_ = 0;  // Of the pairs, since the last that could not come near it.
   std::uint64_t taken_ = 0;
   std::uint64_t oldest_ = 0;    // The first pair that is left, and follows the last step or broken limit.
   std::uint64_t unbroken_ = 0;  // Likewise, and it follows the last disruption.
