@@ -29,10 +29,13 @@ def test_readings_and_stamps_bound_the_reference(clock):
 
 
 def test_utc_bounds_this_machines_system_clock(clock):
-    before, reading, after = time.time_ns(), clock.now(), time.time_ns()
-    utc = clock.to_utc(reading)
-    assert before - utc.error_ns <= utc.time_ns <= after + utc.error_ns
-    assert utc.error_ns < cotime.UNBOUNDED
+    def has_a_bound():
+        before, reading, after = time.time_ns(), clock.now(), time.time_ns()
+        utc = clock.to_utc(reading)
+        assert before - utc.error_ns <= utc.time_ns <= after + utc.error_ns
+        return utc.error_ns < cotime.UNBOUNDED
+
+    wait_for(has_a_bound, 10, "bound")  # It has none while the daemon has been held up for 20 ms.
 
 
 @pytest.mark.parametrize("method, ahead_s", [("to_utc", 0), ("to_tai", 37)])
