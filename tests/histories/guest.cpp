@@ -368,8 +368,10 @@ struct Proof {
 
 Proof exchange() {
   const auto scaled = [](double ratio) { return Rate{static_cast<std::int64_t>(ratio * Rate::kOne)}; };
-  return {{counter(), reference() + either_way(200ns), scaled((1 + world.misjudged) / world.speed)},
-          {204ns, scaled(std::abs(world.misjudged) * 1.01 + 1e-8), 0},
+  // Two models then part slowly, and are still SYNCED after the longest stall.
+  const double misjudged = has(kStolen) ? (fraction() - 0.5) * 3e-8 : world.misjudged;
+  return {{counter(), reference() + either_way(200ns), scaled((1 + misjudged) / world.speed)},
+          {204ns, scaled(std::abs(misjudged) * 1.01 + 1e-8), 0},
           host.timescale};
 }
 
