@@ -147,8 +147,10 @@ This is the CPU time of a sleep of 1 ms and one timer, in µs, in three runs on 
 |---|---|---|---|---|
 | 21, 30, 40 | 78, 60, 57 | 33, 28, 35 | 41, 37, 39 | 31, 33, 26 |
 
-So a thread now keeps its timer. We also looked for a way with no timer. An observer could read the lower of the two models while an offer is pending, but it cannot tell whether the offer was there in time, and would step back if it was not.
+So a thread now keeps its timer. In 11 s from the start, a real agent set it to under 1 ms 5 times in 536 on a shared oscillator, and twice in 3,395 on its own.
+We also looked for a way with no timer. An observer could read the lower of the two models while an offer is pending, but it cannot tell whether the offer was there in time, and would step back if it was not.
 The histories used to take every stall for one that the kernel sees. A new kind has stalls of up to 30 s that only the timer shows.
+At first it passed without the late timer too, since all its models had one rate. With drawn rates, it fails without that timer by history 78.
 
 With these changes, 20,000 fresh histories of each of the 17 kinds passed. Two soaks of 50 s, with six guests, observers and 311 faults, had no wrong or backward reading.
 They still showed young stamps that lose their bound at a loss, and the private epoch whose end is not counted. A read took 1.07 times `clock_gettime` in one run.
