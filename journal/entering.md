@@ -1,0 +1,49 @@
+# Entering SYNCED with no fixed wait
+
+## The problem
+
+[Streams](streams.md) did nothing for recovery, which stayed at 180 ms. After a marker a clock waited 50 ms to reach its edge, and 100 ms more for its estimate, whatever it had proved.
+Trials made beforehand had gained 20 ms by dropping those waits, on a path where the proof took as long. With the margin cut to 25 ms they reached 41 ms, and had dropouts.
+Keeping the frequency through a marker gave 5 to 50 ms, and was turned down: a restore or a move may change it.
+
+## The waits had been a margin
+
+We expected dropping them to be free. It more than doubled the dropouts. A guest that enters after 50 ms has often not met its first gap, so it takes a busy host for an idle one, and enters with 200 ms.
+
+The table is in virtual time, on the same seeds, with 8 guests a host and a pause every 4 s. *G* is the longest gap seen. The times are the worst guest's mean over a boot and four pauses, in ms.
+On the *full* host a guest is away 60% of the time, for 3 to 12 ms. *Crashes* adds a daemon that is dead for 350 ms of each second, on 40 hosts. The *harsh* loads are [the earlier three](crowds.md#the-margin-to-enter-with), on 200 hosts each.
+
+| | idle | full | dropouts: crashes | harsh | |
+|---|---|---|---|---|---|
+| before: 200 ms, or after a gap 400 ms and G / 2 | 173 | 181 | 0 | 39, 178, 45 | |
+| with streams, as in all rows below | 173 | 178 | 0 | 14, 113, 23 | |
+| no waits, as in all rows below | 82 | 138 | 0 | 38, 226, 99 | |
+| ... with all of G | 82 | 140 | 0 | 34, 204, 96 | |
+| 200 ms and 4 G, up to the old rule | 82 | **101** | **255** | 49, 340, 209 | meets the target of 100 ms, by dropouts |
+| always 400 ms and G / 2 | 142 | 150 | 0 | 27, 175, 54 | slow paths always need the trial: 17% more time outside on drawn paths |
+| 400 ms and G / 2, or with no gap 400 ms less the time watched | 116 | 146 | 0 | 28, 185, 61 | |
+| ... with all of G | 116 | 149 | 0 | 24, 163, 59 | lone rounds take 560 ms, where a test allows 500 |
+| **... with G / 2, and the wait kept for old evidence** | **116** | **146** | **0** | **27, 182, 61** | kept |
+| ... and the clock leaves its edge at a margin of 200 ms, which saves a round | 108 | 137 | | 43, 220, 85 | |
+| the old margin, entering straight from the edge | 75 | 129 | 0 | 79, 319, 136 | errors of up to 875 ns, not 378 |
+
+The kept rule spends what streams gained under the harsh loads, and no more: 270 dropouts, where there were 262. The checker calls 8 of them avoidable, where it called 3.
+
+**A full host cannot have 100 ms and the margin too.** An own oscillator's bound may grow by 2.2 ppm if 890 ns of room are to last 410 ms. Its envelope takes 0.27 of that, so a round trip of 220 ns needs 115 ms of evidence.
+The first round and the last two each wait for the core besides. Every rule that came nearer did so with a shorter margin.
+
+**One wait stays.** After a long outage the frequency is still proved, so the first round has the margin. But the estimate is stale, and the first rounds are cold.
+With no wait the clock was SYNCED while 110 to 120 ns off, where it had been within 20, and two tests failed. So evidence that is over 400 ms old still needs 100 ms of new rounds. That is no longer than a marker now takes.
+
+## Live
+
+Twelve guests on 4 cores of a busy VM, half of each kind of oscillator, in three alternating runs of four pauses. The daemon had no extra weight. There was no dropout, and no overshoot above 53 ns.
+
+| ms from the resume | 0.5.0 | streams | and this rule |
+|---|---|---|---|
+| idle: the median guest | 181 to 187 | 182 to 187 | 94 to 105 |
+| ... the last | 185 to 214 | 189 to 211 | 101 to 152 |
+| full: the median guest | 188 to 195 | 190 to 195 | 143 to 165 |
+| ... the last | 202 to 241 | 198 to 221 | 156 to 205 |
+
+The Sync was streamed for 500 ns in those. With 1 µs, one run of the full host gave 129 ms for the median guest, and 156 to 173 for the last.
