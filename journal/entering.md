@@ -47,3 +47,21 @@ Twelve guests on 4 cores of a busy VM, half of each kind of oscillator, in three
 | ... the last | 202 to 241 | 198 to 221 | 156 to 205 |
 
 The Sync was streamed for 500 ns in those. With 1 µs, one run of the full host gave 129 ms for the median guest, and 156 to 173 for the last.
+
+## On fresh seeds
+
+Both changes together, against the commit before them. Every promise held. Lanes with floors were still streamed then, which [we undid](streams.md#what-is-streamed) because of the rows for `ferrowind.toml`.
+
+| | before | after |
+|---|---|---|
+| 2,000 drawn paths, virtual: dropouts, none avoidable; mean time outside | 5,896; 5.38 s | 5,857; 5.21 s |
+| ... the worst error; the furthest crossing of the truth | 836; 221 ns | 855; **499** ns |
+| harsh loads, virtual: dropouts; avoidable | 40, 169, 68; 4 | 38, 183, 72; 9 |
+| `hidden-asymmetry.toml`, one live run: median bound; time outside | 125 ns; 9.4 s | 83 ns; 9.2 s |
+| `ferrowind.toml`, two live runs: p99 and worst error, ns | 103, 236; 91, 203 | 251, 457; 117, 235 |
+| ... on the ring alone | 151, 303; 151, 289 | 375, 475; 183, 256 |
+| its path with 8 guests and four pauses, four live runs: p99; worst | 97 to 109; 162 to 200 | 97 to 139; 153 to 211 |
+| ... on the ring alone | 139 to 167; 195 to 228 | 147 to 171; 204 to 229 |
+
+The whole scenario had 24 guests on 4 cores, and the machine's load doubled between the first pair of runs on each path. The short runs had a quiet machine.
+The checker excuses the crossing of 499 ns, which its rules allow only where no clock could know the truth. We did not trace it. An earlier move to the estimate is the likely cause.

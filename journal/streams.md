@@ -20,7 +20,8 @@ One cache line for both directions gave 385 to 430 ns. One multicast Sync gained
 - **The two corrections are not added.** IEEE 1588 would have the host add the request's correction to its own residence. But one counts the guest's nanoseconds, and over 65 µs at 500 ppm the sum is 32 ns wrong. The Delay_Resp returns the guest's alone, with the look's own t4.
 - **No handshake was needed.** The Sync ends the guest's stream, and the Follow_Up ends its looks. The Follow_Up was already withheld after an alarm, so it now vouches for the whole stream. A marker in mid-stream voids the round, as it always did.
 - **Nothing is negotiated.** The request is a hurried one with a flag that 0.5.0 ignores, and the two words lie in spare room of the region's first page. Against 0.5.0's daemon the new agent's streamed exchange proved 260 ns, and its hurried one 240.
-- **Floors are not taken off.** A floor that was true of 0.5.0's messages may be false of a refreshed stamp, and an upgrade must not make a bound wrong. So we kept one of the two hurried exchanges, which still gets them.
+- **A lane with floors is not streamed.** A floor that was true of 0.5.0's messages may be false of a refreshed stamp, and an upgrade must not make a bound wrong.
+  We first streamed there too, and took no floors off that exchange. That lost more than it gained: on the path of `ferrowind.toml` the median bound was 211 to 255 ns in four live runs, against 195 to 219 before.
 - **The injector gives a refreshed stamp its message's delay,** and no new draw. Otherwise a stream would be thirty tickets in a lottery, and the gain on jittery paths would be the simulator's. A stall lands on the first, second or third stamp.
 
 ## What it gains

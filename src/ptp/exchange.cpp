@@ -73,7 +73,6 @@ Sample Exchange::sample() const {
   sample.t2 = sync_seen_.at;
   sample.t3 += request_correction_;
   sample.residence_to_guest = sync_correction() + follow_up_.correction.floor();
-  sample.streamed = request_correction_ != Nanos::zero() || sync_seen_.correction != Nanos::zero();
   return sample;
 }
 

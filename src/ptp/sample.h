@@ -25,9 +25,6 @@ struct Sample {
   // Each sender took the cache line before its stamp. That often saves over half of the crossing, but in one
   // direction as readily as in both. So the sample is sound proof, and no guide to the estimate.
   bool hurried = false;
-  // It has a stamp that was refreshed after its message had gone. That can be quicker than any message, so
-  // the declared floors do not hold for it.
-  bool streamed = false;
 };
 
 enum class Discard : std::uint8_t {

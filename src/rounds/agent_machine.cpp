@@ -111,6 +111,9 @@ Action AgentMachine::next_exchange() {
   const auto attempt = burst_.next();
   if (!attempt) return Check{};
   attempt_ = *attempt;
+  // Floors are declared for messages, and a refreshed stamp can be quicker than any.
+  if (synchronizer_.evidence().assumptions().floors(attempt_.path) != sync::Floors{})
+    attempt_.streamed = false;
   return attempt_;
 }
 

@@ -178,7 +178,7 @@ void Evidence::describe(records::SyncReport& report) const {
 
 // The inequalities are those of ptp/sample.h.
 Bracket Evidence::bracket_of(const ptp::Sample& sample) const {
-  const Floors floors = sample.streamed ? Floors{} : assumptions_.floors(sample.path);
+  const Floors floors = assumptions_.floors(sample.path);
   const HostTime earliest = sample.t1 + sample.residence_to_guest + floors.to_guest;
   const HostTime latest = sample.t4 - sample.residence_to_host - floors.to_host;
   return {sample.t3,

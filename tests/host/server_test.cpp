@@ -187,7 +187,6 @@ TEST_F(Streamed, BothLegsLoseTheirWaitAndTheirMessagesShowIt) {
     return sample != nullptr &&
            std::min(correction_of(record_.delay_req), correction_of(record_.sync)) > kHeld / 2;
   });
-  EXPECT_TRUE(record_.sample.streamed);
   EXPECT_EQ(correction_of(record_.delay_resp), correction_of(record_.delay_req));
 }
 
@@ -212,7 +211,8 @@ TEST_F(Streamed, AStampOfAnotherMessageDoesNotCount) {
     link_.region().to_guest.write(transport::snapshot_of(earlier.sync).checksum, 3 * kHeld);
   };
   stream_until([](const ptp::Sample* sample) { return sample != nullptr; });
-  EXPECT_FALSE(record_.sample.streamed);
+  EXPECT_EQ(correction_of(record_.delay_req), Nanos{0});
+  EXPECT_EQ(correction_of(record_.sync), Nanos{0});
 }
 
 TEST_F(Streamed, AnAlarmInMidStreamLeavesTheExchangeUnfinished) {

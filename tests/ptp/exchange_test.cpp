@@ -91,7 +91,6 @@ TEST(Exchange, CountsARefreshedStampOnItsSendersClockAndKeepsTheQuickestLook) {
   exchange.saw_sync_again({raw_time(6200), Nanos{400}});
   exchange.saw_sync_again({raw_time(6400), Nanos{500}});
   const Sample sample = exchange.sample();
-  EXPECT_TRUE(sample.streamed);
   EXPECT_EQ(std::tuple(ns(sample.t3), ns(sample.t4 - sample.residence_to_host)), std::tuple(710, 1500));
   EXPECT_EQ(std::tuple(ns(sample.t1 + sample.residence_to_guest), ns(sample.t2)), std::tuple(5700, 6200));
 }

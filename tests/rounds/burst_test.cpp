@@ -1,6 +1,7 @@
 #include "rounds/burst.h"
 
 #include <gtest/gtest.h>
+#include "rounds/agent_machine.h"
 
 #include "rounds/timetable.h"
 
@@ -89,6 +90,23 @@ TEST(Burst, EndsWithHurriedExchanges) {
   EXPECT_EQ(kinds_on({.lane = true}), ".......hs");
   EXPECT_EQ(kinds_on({.ring = true}), ".......hh");
   EXPECT_EQ(kinds_on({.ring = true, .lane = true}), ".....hs..");
+}
+
+TEST(Burst, ALaneWithADeclaredFloorIsNotStreamed) {
+  const auto streams_with = [](const PerPath<sync::Floors>& floors) {
+    ptp::DiscardCounts discards{};
+    AgentMachine machine({.floors = floors}, discards);
+    const records::HostInfo host{.timescale = 1};
+    const ptp::Sample sample = queued_for(0ns);
+    int streams = 0;
+    for (Action action = machine.on(Woke{false, host, {}, {.lane = true}, host_time(1)});
+         std::holds_alternative<Exchange>(action); action = machine.on(Exchanged{&sample, 1us}))
+      streams += std::get<Exchange>(action).streamed ? 1 : 0;
+    return streams;
+  };
+  EXPECT_EQ(streams_with({.ring = {.to_host = 100ns}}), 1);
+  EXPECT_EQ(streams_with({.lane = {.to_host = 100ns}}), 0);
+  EXPECT_EQ(streams_with({.lane = {.to_guest = 100ns}}), 0);
 }
 
 }  // namespace

@@ -102,13 +102,6 @@ TEST(Arithmetic, AHurriedExchangeNarrowsTheBoundAndLeavesTheEstimate) {
   expect({static_cast<double>(ns(reading.time) - ns(hurried.t2) - kOffset), real(reading.error)}, 0, 200);
 }
 
-// The floors were declared for messages, and a refreshed stamp is quicker.
-TEST(Arithmetic, NoFloorIsTakenOffAStreamedExchange) {
-  ptp::Sample streamed = exchange(90, 250);
-  streamed.streamed = true;
-  expect(first_setting(streamed, {.to_host = 150ns, .to_guest = 150ns}), -80, 170);
-}
-
 TEST(Discards, ARoundTripBelowTheFloorsIsImpossible) {
   Synchronizer synchronizer({.floors = {.ring = {.to_host = 400ns, .to_guest = 300ns}}});
   EXPECT_EQ(synchronizer.observe(exchange(300, 300)), Discard::kImpossible);

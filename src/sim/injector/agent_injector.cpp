@@ -40,7 +40,6 @@ class AgentInjector final : public platform::FaultPoints {
   AgentInjector(Stage& stage, std::size_t guest, GuestBoard& board)
       : stage_(stage),
         board_(board),
-        setup_(stage.scenario.guests.at(guest)),
         draws_(stage.scenario, guest, stage.board.next_stream(), board_.agent_hits),
         traffic_(stage.board),
         ring_(transport::ring_path(stage.workspace.regions())) {}
@@ -77,7 +76,7 @@ class AgentInjector final : public platform::FaultPoints {
   }
 
   void exchanged(const ptp::Sample& sample) override {
-    const Burst next = Burst::of(stage_.board.now(), sample, setup_);
+    const Burst next = Burst::of(stage_.board.now(), sample);
     if (burst_ && burst_->absorb(next)) return;
     end_burst();
     burst_ = next;
@@ -156,7 +155,6 @@ class AgentInjector final : public platform::FaultPoints {
   std::optional<Burst> burst_;
   Stage& stage_;
   GuestBoard& board_;
-  const GuestSetup& setup_;
   FaultDraws draws_;
   Traffic traffic_;
   FollowedRegion ring_;

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "ptp/sample.h"
-#include "sim/scenario/scenario.h"
 
 namespace cotime::sim {
 
@@ -22,12 +21,7 @@ struct Burst {
   OffsetLimit high;
   Nanos round_trip{};  // The shortest, less the correction fields.
 
-  // No floor holds for a streamed sample, so it counts as that much slower.
-  [[nodiscard]] static Burst of(Nanos now, ptp::Sample sample, const GuestSetup& setup) {
-    if (sample.streamed) {
-      sample.t1 -= setup.floor_to_guest;
-      sample.t4 += setup.floor_to_host;
-    }
+  [[nodiscard]] static constexpr Burst of(Nanos now, const ptp::Sample& sample) {
     const OffsetLimit low{sample.t2, Nanos{ns(sample.t1) - ns(sample.t2)} + sample.residence_to_guest};
     const OffsetLimit high{sample.t3, Nanos{ns(sample.t4) - ns(sample.t3)} - sample.residence_to_host};
     return {now, low, high, high.offset - low.offset};
@@ -49,8 +43,8 @@ struct ExchangeLog {
   std::vector<Burst> bursts;  // In time order.
 
   // `now` is true time.
-  void add(Nanos now, const ptp::Sample& sample, const GuestSetup& setup = {}) {
-    const Burst next = Burst::of(now, sample, setup);
+  void add(Nanos now, const ptp::Sample& sample) {
+    const Burst next = Burst::of(now, sample);
     if (bursts.empty() || !bursts.back().absorb(next)) bursts.push_back(next);
   }
 };

@@ -22,8 +22,7 @@ class GuestRun {
                  evidence_.translations),
         wire_(scenario, guest, machine_, daemon_, all.hits),
         random_(scenario.seed, {kMachineStream, guest, 2}),
-        setup_(scenario.guests.at(guest)),
-        settings_(setup_.agent_settings()),
+        settings_(scenario.guests.at(guest).agent_settings()),
         paths_(scenario.paths_in_use()),
         host_{.timescale = kVirtualTimescale,
               .phase = rounds::phase_of(static_cast<std::uint16_t>(guest + 1)),
@@ -81,7 +80,7 @@ class GuestRun {
     const Wire::Carried outcome = wire_.exchange(exchange, cold);
     if (!lives()) return {};
     publishing_stall_ += outcome.publishing_stall;
-    if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample, setup_);
+    if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample);
     return agent_->on(
         rounds::Exchanged{outcome.sample ? &*outcome.sample : nullptr, outcome.took, outcome.late_residence});
   }
@@ -127,7 +126,6 @@ class GuestRun {
   Machine machine_;
   Wire wire_;
   Random random_;
-  const GuestSetup& setup_;
   sync::Settings settings_;
   PerPath<bool> paths_;
   records::HostInfo host_;
