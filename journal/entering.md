@@ -65,3 +65,6 @@ Both changes together, against the commit before them. Every promise held. Lanes
 
 The whole scenario had 24 guests on 4 cores, and the machine's load doubled between the first pair of runs on each path. The short runs had a quiet machine.
 The checker excuses the crossing of 499 ns, which its rules allow only where no clock could know the truth. We did not trace it. An earlier move to the estimate is the likely cause.
+
+With no stream beside floors, the errors and the bound of `ferrowind.toml` in virtual time are the same as before. One live run had a p99 error of 101 ns, and 204 at worst.
+Three alternating short runs had 89 to 115 and 142 to 176 ns, against 87 to 135 and 152 to 187. Their median guest recovered in 154 to 178 ms, against 182 to 185.
