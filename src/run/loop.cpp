@@ -28,21 +28,38 @@ constexpr std::int64_t kWidestFix = 1000;
 constexpr int kTriesForFix = 4;
 
 constinit std::atomic<unsigned> forks;
+constinit std::atomic<bool> told;  // This process, that the clock is not trusted.
 
 [[gnu::constructor]] void count_forks() {
-  ::pthread_atfork(nullptr, nullptr, [] { ++forks; });
+  ::pthread_atfork(nullptr, nullptr, [] {
+    ++forks;
+    told = false;
+  });
 }
 
-// Sends one signal for each loss of trust, however many of the process's loops see it.
-void tell_of_trust(const cotime_reading& now, bool trusted) {
-  static constinit std::atomic<bool> told;
+// The kernel gives a process's signal to the main thread if it can.
+bool is_handled_here(int signal) {
+  sigset_t blocked;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  struct sigaction action{};
+  ::sigaction(signal, nullptr, &action);
+  return ::gettid() == ::getpid() && ::sigismember(&blocked, signal) == 0 && action.sa_handler != SIG_IGN &&
+         action.sa_handler != SIG_DFL;
+}
+
+// Sends one signal for each loss of trust, however many of the process's loops see it. True if the calling
+// thread has run a handler for it.
+bool tell_of_trust(const cotime_reading& now, bool trusted) {
   static constinit std::atomic<std::uint64_t> stretch;  // Changes at a disruption. 0 while not trusted.
   const int signal = session.ledger->schedule.untrusted_signal;
-  if (signal == 0) return;
+  if (signal == 0) return false;
   const std::uint64_t present = trusted ? now.epoch + now.disruptions : 0;
   const std::uint64_t last = stretch.exchange(present);
   const bool told_before = told.exchange(!trusted);
-  if (trusted ? last != 0 && last != present : !told_before) ::kill(::getpid(), signal);
+  if (trusted ? last == 0 || last == present : told_before) return false;
+  const bool interrupts = is_handled_here(signal);
+  ::kill(::getpid(), signal);
+  return interrupts;
 }
 
 }  // namespace
@@ -164,7 +181,7 @@ bool Loop::wait(std::int64_t deadline) {
     follow(deadline, fix);
     Tally& own = tally();
     const bool trusted = locked_ && fix.now.error_ns <= schedule.max_error;
-    tell_of_trust(fix.now, trusted);
+    if (tell_of_trust(fix.now, trusted)) return false;
     const std::int64_t left = deadline - offset_ - fix.kernel;
     if (!locked_) {
       const timespec due = for_kernel(fix.kernel + std::min(left, kRetry), 0);

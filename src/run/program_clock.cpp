@@ -95,6 +95,14 @@ void reach(std::int64_t time) {
   if (!view.follows) raise_to(process_latest[0], time);
 }
 
+int sleep_until(clockid_t clock, const timespec* deadline) {
+  const int result = wait_until(clock, deadline, [&](const timespec* due) {
+    const int failure = COTIME_NEXT(clock_nanosleep)(clock, TIMER_ABSTIME, due, nullptr);
+    return failure == 0 ? ETIMEDOUT : failure;
+  });
+  return result == ETIMEDOUT ? 0 : result;
+}
+
 }  // namespace cotime::run
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.

@@ -52,4 +52,7 @@ int wait_until(clockid_t clock, const timespec* deadline, Wait wait) {
   }
 }
 
+// A sleep that is for no tick. Returns 0 or an errno.
+[[nodiscard]] int sleep_until(clockid_t clock, const timespec* deadline);
+
 }  // namespace cotime::run

@@ -41,14 +41,6 @@ class Sleeper {
 
 constinit thread_local Sleeper sleeper;
 
-int sleep_until(clockid_t clock, const timespec* deadline) {
-  const int result = wait_until(clock, deadline, [&](const timespec* due) {
-    const int failure = COTIME_NEXT(clock_nanosleep)(clock, TIMER_ABSTIME, due, nullptr);
-    return failure == 0 ? ETIMEDOUT : failure;
-  });
-  return result == ETIMEDOUT ? 0 : result;
-}
-
 int sleep_for(clockid_t clock, const timespec* span, timespec* left) {
   const clockid_t measure = clock == CLOCK_REALTIME ? CLOCK_MONOTONIC : clock;  // As the kernel has it.
   const auto length = is_moved(measure) ? plain_time(span) : std::nullopt;

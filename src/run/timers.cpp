@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <mutex>
+#include <utility>
 
 #include "base/kernel_clocks.h"
 #include "run/loop.h"
@@ -30,8 +31,9 @@ struct Timer {
   std::atomic<std::int64_t> period;
   std::mutex mutex;  // For the rest, and for setting the kernel's timer. Never held through a wait.
   std::uint64_t changes = 0;
-  std::int64_t next = 0;  // The first expiry that has not been read, on the program's clock.
-  std::int64_t lead = 0;  // By how much the kernel's timer is early.
+  std::int64_t next = 0;   // The first expiry that has not been read, on the program's clock.
+  std::int64_t lead = 0;   // By how much the kernel's timer is early.
+  std::int64_t rings = 0;  // When that is, on the kernel's clock. Known once there is a lead.
   Loop loop;
 };
 
@@ -86,6 +88,17 @@ void hide_lead(const Timer& timer, itimerspec* setting) {
 // No call tells a timer's clock. But the calendar's times are decades from those that count from the boot.
 bool is_on_calendar(std::int64_t time) { return time > (kernel_now() + utc_now().count()) / 2; }
 
+// By how much the timer's own clock is ahead of the kernel's CLOCK_MONOTONIC, or a little less. That shows in
+// the time left until a distant expiry, so the timer must be set again. Its former setting goes to `old`.
+std::int64_t clock_ahead(int file, itimerspec* old) {
+  constexpr std::int64_t kDistant = INT64_MAX / 2;
+  itimerspec setting{.it_value = to_timespec(Nanos{kDistant})};
+  COTIME_NEXT(timerfd_settime)(file, TFD_TIMER_ABSTIME, &setting, old);
+  COTIME_NEXT(timerfd_gettime)(file, &setting);
+  const Nanos left = std::chrono::seconds{setting.it_value.tv_sec} + Nanos{setting.it_value.tv_nsec};
+  return std::max<std::int64_t>(kDistant - left.count() - kernel_now(), 0);
+}
+
 itimerspec for_kernel(itimerspec setting, bool absolute) {
   const std::int64_t first = plain_time(&setting.it_value).value_or(0);
   if (absolute && first != 0 && is_moved(CLOCK_MONOTONIC) && !is_on_calendar(first))
@@ -102,21 +115,33 @@ std::uint64_t finish_read(Timer& timer, int file, std::uint64_t expiries) {
     return expiries;
   }
   const std::int64_t period = timer.period;
-  const std::int64_t deadline = timer.next + static_cast<std::int64_t>(expiries - 1) * period;
+  // The kernel's count is short if the timer was set late, and on CLOCK_BOOTTIME it takes in a suspend.
+  const std::int64_t skipped = timer.lead == 0
+                                   ? static_cast<std::int64_t>(expiries - 1)
+                                   : std::max<std::int64_t>(kernel_now() - timer.rings, 0) / period;
+  const std::int64_t deadline = timer.next + skipped * period;
   const std::int64_t offset = timer.loop.aim_at(deadline);
   timer.next = deadline + period;
   timer.lead = common_lead();
-  // Before the wait, so that no system call comes between the tick and the program.
-  const itimerspec early{to_timespec(Nanos{period}), run::for_kernel(timer.next - timer.lead, offset)};
-  COTIME_NEXT(timerfd_settime)(file, TFD_TIMER_ABSTIME, &early, nullptr);
+  timer.rings = timer.next - timer.lead - offset;
+  // Before the wait, so that no system call comes between the tick and the program. A relative time means the
+  // same on every clock.
+  const std::int64_t now = kernel_now();
+  const itimerspec early{to_timespec(Nanos{period}), run::for_kernel(timer.rings, now)};
+  COTIME_NEXT(timerfd_settime)(file, 0, &early, nullptr);
+  // A thread's second timer has just been given a later tick. To wait for that would stop the first.
+  const bool distant = deadline - offset - std::max(now, deadline - thread_offset()) > 2 * timer.lead;
   const std::uint64_t changes = ++timer.changes;
   Loop loop = timer.loop;
   lock.unlock();
-  while (!loop.wait(deadline)) {  // The expiry has been taken, so a signal cannot end the read.
+  if (distant) loop.count_off_schedule();
+  const timespec due = to_timespec(Nanos{deadline});
+  // The expiry has been taken, so a signal cannot end the read.
+  while (distant ? sleep_until(CLOCK_MONOTONIC, &due) == EINTR : !loop.wait(deadline)) {
   }
   lock.lock();
   if (timer.changes == changes) timer.loop = loop;
-  return expiries;
+  return std::max<std::uint64_t>(expiries, skipped + 1);
 }
 
 ssize_t after_read(int file, void* buffer, ssize_t size) {
@@ -142,15 +167,19 @@ COTIME_REPLACES int timerfd_settime(int file, int flags, const itimerspec* setti
   const bool absolute = (flags & TFD_TIMER_ABSTIME) != 0;
   const std::int64_t first = plain_time(&setting->it_value).value_or(0);
   const std::int64_t period = plain_time(&setting->it_interval).value_or(0);
-  const std::int64_t next = absolute ? first : kernel_now() + thread_offset() + first;
-  const itimerspec translated = for_kernel(*setting, absolute);
+  const bool periodic = first != 0 && period != 0;
+  const itimerspec given = *setting;  // `old` may be the same object.
 
   Timer* timer = find_timer(file);
   auto lock = timer != nullptr ? std::unique_lock(timer->mutex) : std::unique_lock<std::mutex>();
-  if (COTIME_NEXT(timerfd_settime)(file, flags, &translated, old) != 0) return -1;
+  itimerspec* unfilled = old;
+  const std::int64_t ahead = absolute && periodic ? clock_ahead(file, std::exchange(unfilled, nullptr)) : 0;
+  const bool on_calendar = is_on_calendar(kernel_now() + ahead);
+  const std::int64_t next = absolute ? first - ahead : kernel_now() + thread_offset() + first;
+  const itimerspec translated = for_kernel(given, absolute && !on_calendar);
+  if (COTIME_NEXT(timerfd_settime)(file, flags, &translated, unfilled) != 0) return -1;
   if (timer != nullptr && timer->lead != 0) hide_lead(*timer, old);
-  const bool periodic = first != 0 && period != 0;
-  const bool movable = periodic && !(absolute && is_on_calendar(first)) && Loop::admits(period);
+  const bool movable = periodic && !on_calendar && Loop::admits(period);
   if (movable && timer == nullptr) timer = add_timer(file, lock);
   if (!movable || timer == nullptr) {
     if (timer != nullptr) timer->file = -1;

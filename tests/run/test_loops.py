@@ -1,5 +1,7 @@
 """What `cotime run` does to a program's loops, its clock and its other waits."""
 
+import errno
+import json
 import os
 import shutil
 import signal
@@ -52,6 +54,62 @@ def test_one_thread_may_serve_several_timers(press):
     controller.finish()
 
 
+TIMERS = """
+import ctypes, os, select, sys, time
+libc, PERIOD = ctypes.CDLL(None), 10_000_000
+
+def start_timer(clock, absolute, first, period=PERIOD):
+    timer, setting = libc.timerfd_create(clock, 0), (*divmod(period, 10**9), *divmod(first, 10**9))
+    assert libc.timerfd_settime(timer, absolute, (ctypes.c_long * 4)(*setting), None) == 0
+    return timer
+
+def expiries(timer):
+    return int.from_bytes(os.read(timer, 8), sys.byteorder)
+
+def count(clock, absolute, start=None):
+    due = time.clock_gettime_ns(clock) if start is None else start
+    timer = start_timer(clock, absolute, PERIOD + due * absolute)
+    for _ in range(20):
+        due += expiries(timer) * PERIOD
+        # The calendar does not take the step with which a loop locks.
+        assert -2 * PERIOD * (clock == time.CLOCK_REALTIME) <= time.clock_gettime_ns(clock) - due < 10**10
+"""
+
+
+def run_timers(plant, statements, period="10ms", wrapper=()):
+    """Returns the report."""
+    program = [*wrapper, sys.executable, "-c", TIMERS + statements]
+    return json.loads(run(*under_run(plant, "--json", "--period", period, *program), timeout=20).stderr)
+
+
+def test_a_relative_timer_is_moved_though_its_clock_is_the_calendar(press):
+    [loop] = run_timers(press, "count(time.CLOCK_REALTIME, False)")["loops"]
+    assert loop["on_time"] + loop["late"] >= 19
+
+
+def test_a_timer_that_counts_from_1970_is_left_on_the_calendar(press):
+    report = run_timers(press, "count(time.CLOCK_REALTIME, True, 0)")
+    assert report == {"loops": [], "unfit_period_ns": 10 * MS}
+
+
+@pytest.mark.parametrize("absolute", [False, True])
+def test_a_timer_on_boottime_is_moved_in_a_guest_that_has_slept(press, absolute):
+    slept = ["unshare", "--user", "--map-root-user", "--time", "--boottime", 3600, "--kill-child"]
+    [loop] = run_timers(press, f"count(time.CLOCK_BOOTTIME, {absolute})", wrapper=slept)["loops"]
+    assert loop["on_time"] + loop["late"] >= 19
+
+
+def test_a_slow_timer_does_not_hold_up_the_thread_until_its_first_tick(press):
+    _, slow = run_timers(press, """
+fast = start_timer(time.CLOCK_MONOTONIC, False, PERIOD)
+expiries(fast)
+due = time.monotonic_ns() + PERIOD
+assert expiries(start_timer(time.CLOCK_MONOTONIC, True, due, 86400 * 10**9)) == 1
+assert time.monotonic_ns() >= due
+""", "86400s")["loops"]
+    assert (slow["off_schedule"], slow["on_time"]) == (1, 0)
+
+
 def test_a_slow_loop_steps_the_clock_by_less_than_the_given_period(press):
     controller = Controller(press, ["--period", "1ms"], [f"sleep:{101 * MS}"])
     ticks_in_phase(controller, 1, 101 * MS, grid=MS, count=9)
@@ -95,6 +153,26 @@ def test_through_a_pause_a_loop_is_told_once_keeps_its_pace_and_regains_its_phas
     assert loop["untrusted"] >= 199
 
 
+@pytest.mark.parametrize("ahead_s", [1000, -10])
+def test_after_a_move_loops_take_the_new_hosts_phase_and_their_clock_does_not_leap(press, ahead_s):
+    periods, ahead = {1: 2 * MS, 2: 3 * MS}, ahead_s * 10**9 + 400_000
+    controller = Controller(press, ["--period", "1ms", "--on-untrusted", "USR1"],
+                            map("{}:{}".format, WAYS, periods.values()))
+    before = {thread: lead(ticks_in_phase(controller, thread, period)) for thread, period in periods.items()}
+    press.kill(press.daemon)
+    press.on_host("mark", "press")
+    press.start_daemon("off", "--identity", "other", env=os.environ | {
+        "OTHER_RAW": f"{ahead} 0", "LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+    if ahead < 0:
+        wait_for(lambda: press.in_guest("press", "status")["needs_new_epoch"], 20, "wait for a new epoch")
+        controller.next_ticks(20, 1, periods[1])
+        press.in_guest("press", "new-epoch")
+    for thread, period in periods.items():
+        assert abs(lead(ticks_in_phase(controller, thread, period, -ahead)) - before[thread]) < 50 * MS
+    assert controller.signals > 0
+    controller.finish()
+
+
 PAUSE = """
 seconds = 6
 guests = 1
@@ -124,6 +202,28 @@ def test_a_program_that_starts_before_the_clock_is_set_gets_its_phase_later(plan
     ticks_in_phase(controller)
     assert controller.finish()["loops"][0]["untrusted"] >= 19
     assert "the clock is UNSYNCED" in controller.log
+
+
+TOLD = """
+import ctypes, os, signal, sys, time
+def sleep(deadline):
+    return ctypes.CDLL(None).clock_nanosleep(1, 1, (ctypes.c_long * 2)(*divmod(deadline, 10**9)), None)
+
+signal.signal(signal.SIGUSR1, signal.SIG_IGN if sys.argv[1] == "ignored" else lambda *_: None)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1] * (sys.argv[1] == "blocked"))
+now = time.monotonic_ns()
+result = [sleep(now + tick * 10**8) for tick in (-1, 0, 1)][-1]
+if os.fork() == 0:
+    os._exit(sleep(now + 2 * 10**8))
+print(result, os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+
+
+@pytest.mark.parametrize("action, result", [("handled", errno.EINTR), ("ignored", 0), ("blocked", 0)])
+def test_the_signal_of_lost_trust_ends_a_sleep_as_any_other_does_in_each_process(press, action, result):
+    told = run(*under_run(press, "--period", "100ms", "--max-error", "0", "--on-untrusted", "USR1",
+                          sys.executable, "-c", TOLD, action), timeout=60)
+    assert told.stdout == f"{result} {result}\n"
 
 
 @pytest.mark.parametrize("timescale, ahead_s", [("utc", 0), ("TAI", 37)])
