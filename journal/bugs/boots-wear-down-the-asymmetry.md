@@ -15,3 +15,9 @@ Up to 250 ns of a stored value fades, since it may be out of date. The faded val
 `Asymmetry` keeps the stored value apart from the one in use, and gives it up only when the round trip has moved as well, or is too short to hold it. Adding back only what had faded is not enough, since the value also follows a line that the fading has bent.
 
 The tests are in tests/sync/stored_values_test.cpp.
+
+## On the real programs
+
+Three runs of five boots each kept 962, 713 and 1,089 ns to the nanosecond.
+
+In one earlier run, on a busy machine, the value fell from 711 to 265 ns within 12 s of being learned, with no boot. That run left no trace of its delays, and eight more did not repeat it. They did show how unsteady the relay that adds the delay is: its round trip moved between 1.1 and 2.8 µs, and the learned value between 568 and 1,060 ns. So the fall may have followed the path, but that is not proved.
