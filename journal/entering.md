@@ -27,7 +27,7 @@ On the *full* host a guest is away 60% of the time, for 3 to 12 ms. *Crashes* ad
 | ... and the clock leaves its edge at a margin of 200 ms, which saves a round | 108 | 137 | | 43, 220, 85 | |
 | the old margin, entering straight from the edge | 75 | 129 | 0 | 79, 319, 136 | errors of up to 875 ns, not 378 |
 
-The kept rule spends what streams gained under the harsh loads, and no more: 270 dropouts, where there were 262. The checker calls 8 of them avoidable, where it called 3.
+The kept rule seemed to spend what streams gained under the harsh loads, and no more: 270 dropouts, where there were 262. The checker calls 8 of them avoidable, where it called 3. [More seeds](#the-review) showed that it spends more.
 
 **A full host cannot have 100 ms and the margin too.** An own oscillator's bound may grow by 2.2 ppm if 890 ns of room are to last 410 ms. Its envelope takes 0.27 of that, so a round trip of 220 ns needs 115 ms of evidence.
 The first round and the last two each wait for the core besides. Every rule that came nearer did so with a shorter margin.
@@ -64,7 +64,30 @@ Both changes together, against the commit before them. Every promise held. Lanes
 | ... on the ring alone | 139 to 167; 195 to 228 | 147 to 171; 204 to 229 |
 
 The whole scenario had 24 guests on 4 cores, and the machine's load doubled between the first pair of runs on each path. The short runs had a quiet machine.
-The checker excuses the crossing of 499 ns, which its rules allow only where no clock could know the truth. We did not trace it. An earlier move to the estimate is the likely cause.
+The checker excuses the crossing of 499 ns, which its rules allow only where no clock could know the truth. We blamed an earlier move to the estimate, [wrongly](#the-review).
 
 With no stream beside floors, the errors and the bound of `ferrowind.toml` in virtual time are the same as before. One live run had a p99 error of 101 ns, and 204 at worst.
 Three alternating short runs had 89 to 115 and 142 to 176 ns, against 87 to 135 and 152 to 187. Their median guest recovered in 154 to 178 ms, against 182 to 185.
+
+## The review
+
+**The crossing of 499 ns was luck.** It is guest 2 on drawn path 84120032, which also gave the 221 ns. The last 1,300 paths of that run had none above 5 ns.
+That path hides 7.2 µs in 98% of requests, and 953 ns in every reply. The checker finds no clean sample in the whole run, and excuses the crossing for that.
+The excuse is fair: no interval is narrower than 1,406 ns, and no guest is ever SYNCED. With the wait of 100 ms put back, the crossing is still 499 ns.
+On 60 other seeds of that path the furthest was 1,320 ns before, 1,679 with streams, and 1,256 with this rule too.
+
+**The dropouts were not luck.** These are the three harsh loads on 1,000 hosts each, from seed 55000000.
+
+| | dropouts | in all | avoidable |
+|---|---|---|---|
+| before | 195, 835, 328 | 1,358 | 21 |
+| streams of 500 ns, and the old rule | 98, 550, 191 | 839 | 14 |
+| the kept rule | 179, 905, 398 | **1,482** | **44** |
+| ... with all of G | 141, 793, 356 | 1,290 | 38 |
+| ... and always 400 ms | 141, 761, 314 | 1,216 | 36 |
+
+So under these loads the two changes give 9% more dropouts, and 7% less time outside SYNCED. Four hosts of the second load recover late, in up to 3.66 s. They are the same four before and after.
+
+A longer margin hardly moved the avoidable ones, so they had another cause. All were still proved, and the four that we traced were on a shared oscillator, within 170 ms of its first round.
+That proof starts from the interval at the end of the first round. No frequency is proved by then, so the interval has widened by 20 ns for each microsecond since the quickest exchange: from 205 ns to about 285.
+The young margin is therefore a sixth shorter than the exchanges allow. The flaw is older than this rule, which enters while it still matters.
