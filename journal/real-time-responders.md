@@ -1,5 +1,7 @@
 # Responders that take real-time turns
 
+The turns above controllers have since given way to [calls](calls.md), and the rests [grow again](windows.md#the-guests-budget), on a budget of cores.
+
 ## The problem
 
 An exchange needs an agent and a responder to run at the same moment, on two cores. Real-time loops can leave every core some time and still forbid that.
@@ -115,7 +117,7 @@ These are seconds until the last guest is SYNCED, with the priority permitted an
 | | capped | 3.77 (3.67 to 3.77) | 1.79 (1.45 to 2.12) | 2.02 (1.80 to 2.12) |
 
 So they broke the promise of 3 s where 0.5.0 kept it. With the cap, 1,024 agents on four cores were still all SYNCED within 10 s in three runs of three, and the daemon had 38 to 49% of a core. The priority does that work.
-What the growing rests gained is lost only to a daemon with no privilege, which is as it was in 0.5.0. They are in `experiments/real_time_responders/growing-rests.patch`.
+What the growing rests gained is lost only to a daemon with no privilege, which is as it was in 0.5.0.
 
 Two other ways were weighed, and not built. A rest that grows only with the time for which the guest has gone unserved would seldom grow where one round in five is served.
 A budget that is a share of the host's cores goes to the cause, but the daemon would have to tell its guests how many it has. That is the one to try.
@@ -135,7 +137,7 @@ the guests had no exchange for 1.5 s, though the daemon was down for only 0.3. A
 | tried, at 80% | boot, s | dropouts |
 |---|---|---|
 | a guest counts only the time that it really spun (`experiments/responders/spin-time.patch`) | 1.8 and 3.2 | 24 and 24 |
-| the daemon starts at priority 1, with its responders raised (`experiments/real_time_responders/start.patch`) | 2.3 to 3.1 | 0, 3 and 10 |
+| the daemon starts at priority 1, with its responders raised | 2.3 to 3.1 | 0, 3 and 10 |
 
 The second is the way to go on. It did not end the dropouts, and as written it would trap a start on a core that is never yielded.
 

@@ -8,6 +8,7 @@
 #include "base/kernel_clocks.h"
 #include "host/calibration_replica.h"
 #include "host/event_log.h"
+#include "host/head_start.h"
 #include "host/lookout.h"
 #include "host/metrics.h"
 #include "host/region_folder.h"
@@ -20,6 +21,7 @@
 #include "monitor/trouble.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
+#include "platform/scheduling.h"
 #include "platform/stable_counter.h"
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
@@ -110,6 +112,8 @@ std::vector<GuestView> views_of(const PortTable& port_table) {
 
 void run_daemon(const Options& options) {
   const platform::StopSignal stop;
+  // A responder with a core of its own needs no priority.
+  HeadStart head_start(options.cpu >= 0 ? 0 : options.rescue_priority);
   platform::survive_lost_pages();
   if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
   platform::require_stable_counter();
@@ -120,7 +124,9 @@ void run_daemon(const Options& options) {
   records::HostInfo info{
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
       .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
-      .boot_id = transport::identity_of(platform::boot_id())};
+      .boot_id = transport::identity_of(platform::boot_id()),
+      .cores_to_spin_on =
+          rounds::cores_to_spin_on(platform::inherited_cores().size(), head_start.granted() > 0)};
   RollCall(options.regions).clear_if_overtaken();
   Lookout lookout(options, reference, info.host_id);
   lookout.look(info, folder.port_table());
@@ -128,7 +134,8 @@ void run_daemon(const Options& options) {
 
   // Time is served first: after a crash, the guests' bounds are growing.
   announce(folder.port_table(), info);
-  Responders responders(options, reference, folder.port_table(), faults);
+  Responders responders(options, head_start.granted(), reference, folder.port_table(), faults);
+  head_start.end();
 
   Strays strays(options.regions);
   strays.follow(views_of(folder.port_table()), folder.refused());

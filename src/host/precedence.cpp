@@ -1,29 +1,34 @@
 #include "host/precedence.h"
 
+#include <linux/futex.h>
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <utility>
 
+#include "base/kernel_clocks.h"
 #include "platform/placement.h"
 #include "platform/scheduling.h"
+#include "rounds/timetable.h"
 
 namespace cotime::host {
 namespace {
 
-// The longest that a responder runs while a controller waits. It has room for a look and a few exchanges.
-constexpr Nanos kLongestHold{15'000};
+// The longest that a responder runs while a controller waits. It has room for a guest to get onto the
+// caller's core, and for a few exchanges.
+constexpr Nanos kLongestHold{25'000};
 
-// What a controller loses besides, to the timer's interrupt and two switches, on a host that is
-// itself a VM.
-constexpr Nanos kSwitches{25'000};
+// What a controller loses besides, to an interrupt and two switches, on a host that is itself a VM.
+constexpr Nanos kSwitches{20'000};
 
-// A responder sleeps this many times as long as it may have held a controller up, which so loses 5% at most.
-constexpr int kRestPerHold = 19;
+// The mean gap is a quarter longer than this least one, so a controller loses 5% at most.
+constexpr Nanos kBetweenCalls = 16 * (kLongestHold + kSwitches);
 
-// Shorter than a quarter of the rest that follows it, so that even four responders on one core leave it
-// some time.
 constexpr Nanos kLongestTurn{180'000};
+
+// So even four responders on one core leave it some time.
+constexpr int kRestPerTurn = 4;
 
 constexpr int kLeastPriority = 1;
 
@@ -32,42 +37,74 @@ constexpr int kLeastPriority = 1;
 void Precedence::raise(HostTime now, Nanos time) {
   raised_at_ = now;
   raised_for_ = time;
+  if (raised() || !platform::take_priority(kLeastPriority)) return;
+  thread_ = ::gettid();
+  state_ = State::kRaised;
 }
 
-void Precedence::begin_turn(HostTime now) { turn_began_ = gave_way_ = now; }
+void Precedence::sleep_for(Nanos time) {
+  if (time <= Nanos::zero()) return;
+  const timespec timeout = to_timespec(time);
+  ::syscall(SYS_futex, &called_, FUTEX_WAIT_PRIVATE, 0, &timeout);
+}
+
+bool Precedence::begin_turn(HostTime now) {
+  turn_began_ = gave_way_ = now;
+  answers_call_ = called_.exchange(0) != 0;
+  return answers_call_;
+}
 
 // The reference may step either way, which only ends a turn early.
 bool Precedence::goes_on(HostTime now) {
-  if (priority_ == 0) return true;
-  if (std::chrono::abs(now - turn_began_) >= kLongestTurn) return false;
-  if (std::chrono::abs(now - gave_way_) >= kLongestHold) {
-    gave_way_ = now;
-    take(kLeastPriority);
-    ::sched_yield();  // To a controller that has the least priority too.
-  }
-  return true;
+  if (!raised()) return true;
+  if (std::chrono::abs(now - gave_way_) >= kLongestHold) give_way(now);
+  return answers_call_ ? gave_way_ == turn_began_ : std::chrono::abs(now - turn_began_) < kLongestTurn;
 }
 
 HostTime Precedence::end_turn(HostTime now) {
-  const Nanos held = std::min(std::chrono::abs(now - turn_began_), kLongestHold) + kSwitches;
-  const Nanos rest = priority_ == 0 ? Nanos::zero() : kRestPerHold * held;
-  if (std::chrono::abs(now - raised_at_) >= raised_for_) raised_for_ = {};
-  take(raised_for_ == Nanos::zero() ? 0 : highest_);
-  return now + rest;
+  if (!raised()) return now;
+  if (answers_call_) {
+    // To give way twice would waste the call that ended the first wait.
+    if (gave_way_ == turn_began_) give_way(now);
+    return now;
+  }
+  if (std::chrono::abs(now - raised_at_) >= raised_for_ || platform::own_priority() == 0) fall();
+  return now + kRestPerTurn * (std::min(std::chrono::abs(now - turn_began_), kLongestTurn) + kSwitches);
 }
 
-void Precedence::take(int priority) {
-  if (priority == priority_) return;
-  // A right that has been withdrawn must not leave the thread where it was.
-  if (!platform::take_priority(priority)) {
-    platform::take_priority(0);
-    priority = 0;
+// A call may have lifted it at any moment, and its priority may have been taken back.
+void Precedence::give_way(HostTime now) {
+  gave_way_ = now;
+  if (platform::own_priority() > kLeastPriority) platform::take_priority(kLeastPriority);
+  if (called_ == 0) platform::give_way();  // To a controller that has the least priority too.
+}
+
+// Not during a call, which would lift a thread that no longer gives way.
+void Precedence::fall() {
+  if (State raised = State::kRaised; !state_.compare_exchange_strong(raised, State::kNormal)) return;
+  called_ = 0;
+  platform::take_priority(0);
+  // The kernel forgets both while a thread is real-time.
+  platform::prepare_timing_thread(-1);
+  platform::ask_for_short_slice();
+}
+
+bool Precedence::call(HostTime now, int priority) {
+  if (State raised = State::kRaised; !state_.compare_exchange_strong(raised, State::kBeingCalled))
+    return false;
+  // With even gaps, a caller that has several cores could call from the same one every time.
+  const Nanos gap = kBetweenCalls + rounds::spread_over(kBetweenCalls / 2, calls_);
+  const bool rested = std::chrono::abs(now - last_call_) >= gap;
+  if (rested) {
+    last_call_ = now;
+    ++calls_;
+    called_ = 1;
+    const sched_param lifted{priority};
+    ::sched_setscheduler(thread_, SCHED_FIFO, &lifted);
+    ::syscall(SYS_futex, &called_, FUTEX_WAKE_PRIVATE, 1);
   }
-  if (std::exchange(priority_, priority) != 0 && priority == 0) {
-    // The kernel forgets both while a thread is real-time.
-    platform::prepare_timing_thread(-1);
-    platform::ask_for_short_slice();
-  }
+  state_ = State::kRaised;
+  return rested;
 }
 
 }  // namespace cotime::host

@@ -1,38 +1,61 @@
 // A responder's real-time priority, for when guests go unserved because it is kept from its core.
 //
-// It then takes short turns. A turn begins above every controller, for a few exchanges. The rest of
-// it is below them all, but still ahead of normal tasks. After each turn the responder must sleep, whatever
-// the guests ask. journal/real-time-responders.md has the trials.
+// A raised responder has the least priority. That puts it ahead of a crowd, and interrupts no controller. It
+// must sleep after each turn, whatever the guests ask.
+//
+// Controllers may leave each core some time, but never two cores at once. A raised responder runs just when
+// its own core falls free, as the guests there are about to. So it may call a responder on another core,
+// which then outranks the controller there for a few exchanges. journal/calls.md has the trials.
 #pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <cstdint>
 
 #include "base/time.h"
 
 namespace cotime::host {
 
+// All but call() is for the responder's own thread.
 class Precedence {
  public:
-  // With a `priority` of 0 it is never raised. Only the responder's own thread may use it.
-  explicit Precedence(int priority) : highest_(priority) {}
-
-  [[nodiscard]] bool may_be_raised() const { return highest_ > 0 && raised_for_ == Nanos::zero(); }
-  // From its next sleep on.
+  // Does nothing if the priority is refused.
   void raise(HostTime now, Nanos time);
+  [[nodiscard]] bool raised() const { return state_ != State::kNormal; }
 
-  void begin_turn(HostTime now);
-  // Call it every few microseconds of a turn. False once the responder must sleep.
+  // A call ends it.
+  void sleep_for(Nanos time);
+  // True if the turn answers a call.
+  bool begin_turn(HostTime now);
+  // Call it every few microseconds of a turn. False once the turn must end.
   bool goes_on(HostTime now);
-  // Gives the earliest time at which the next may begin.
+  // Gives the earliest time at which the next may begin, but for a call.
   [[nodiscard]] HostTime end_turn(HostTime now);
 
- private:
-  void take(int priority);
+  // Gives the responder that priority for one short turn. False if it is not raised, or was called of late.
+  bool call(HostTime now, int priority);
 
-  int highest_;
-  int priority_ = 0;
+ private:
+  enum class State : std::uint8_t { kNormal, kRaised, kBeingCalled };
+
+  void give_way(HostTime now);
+  void fall();
+
+  std::atomic<State> state_ = State::kNormal;
+  std::atomic<std::uint32_t> called_ = 0;  // A futex.
+  pid_t thread_ = 0;                       // Written only at kNormal.
   HostTime raised_at_{};
   Nanos raised_for_{};
+
+  // Of the present turn.
+  bool answers_call_ = false;
   HostTime turn_began_{};
   HostTime gave_way_{};
+
+  // For whoever has set kBeingCalled.
+  HostTime last_call_{};
+  std::uint16_t calls_ = 0;
 };
 
 }  // namespace cotime::host

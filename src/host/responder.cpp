@@ -33,6 +33,9 @@ constexpr Nanos kWordLasts = std::chrono::milliseconds{200};
 // they do not all try at once.
 constexpr Nanos kRaisedFor = std::chrono::seconds{2};
 
+// Guests miss a round when the calls end, if they were still needed.
+constexpr Nanos kCallsLast = std::chrono::seconds{5};
+
 // The reference may have stepped back, so time passes in either direction.
 bool due(HostTime now, HostTime last, Nanos period) { return std::chrono::abs(now - last) >= period; }
 
@@ -52,33 +55,70 @@ Responder::Responder(Crew& crew, std::size_t number, int priority,
       port_tables_(std::move(port_table)),
       server_(crew.reference, crew.standing, faults, crew.taken, number),
       watch_(crew.options, crew.reference, faults, crew.standing),
-      precedence_(priority) {}
+      priority_(priority),
+      precedence_(crew.posts[number].precedence) {}
 
 void Responder::run(const std::stop_token& stop) {
   Crew::Post& post = crew_.posts[number_];
-  while (!stop.stop_requested()) {
-    const HostTime wanted = attend(stop);
-    const HostTime wakes = std::max(wanted, precedence_.end_turn(crew_.reference.now()));
-    post.listened.store({}, std::memory_order_relaxed);
-    post.wakes.store(wakes, std::memory_order_relaxed);
-    platform::sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kResponders * kTick));
+  for (HostTime wakes = crew_.reference.now(); !stop.stop_requested();) {
     const HostTime now = crew_.reference.now();
-    precedence_.begin_turn(now);
+    const bool called = precedence_.begin_turn(now);
     crew_.loan.tend(now);
     heed_lateness(now, std::clamp<Nanos>(now - wakes, {}, kTick));
+    if (called) {
+      // It then waits for its core and does not sleep, so that it sees when that falls free.
+      post.wakes.store(wakes = std::min(wakes, now), std::memory_order_relaxed);
+      answer_call(now);
+      static_cast<void>(precedence_.end_turn(crew_.reference.now()));
+      continue;
+    }
+    const HostTime wanted = take_turn(now, stop);
+    wakes = std::max(wanted, precedence_.end_turn(crew_.reference.now()));
+    post.listened.store({}, std::memory_order_relaxed);
+    post.wakes.store(wakes, std::memory_order_relaxed);
+    precedence_.sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kResponders * kTick));
   }
 }
 
 // A priority helps only if another task is in the way, and is worth its cost only if a guest suffers.
 void Responder::heed_lateness(HostTime now, Nanos late) {
   latency_ += (late - latency_) / kLatencySmoothing;
-  if (late < kKeptWaiting || !precedence_.may_be_raised() || !due(now, guests_asked_, kTick)) return;
-  guests_asked_ = now;
-  const auto suffers = [now](const Port* port) {
-    return goes_unserved(*port->region, now, kUnservedTooLong);
+  if (priority_ == 0) return;
+  bool needed = !due(now, crew_.kept_apart, kCallsLast);
+  if (late >= kKeptWaiting && due(now, guests_asked_, kTick)) {
+    guests_asked_ = now;
+    const auto suffers = [now](const Port* port) {
+      return goes_unserved(*port->region, now, kUnservedTooLong);
+    };
+    if (std::ranges::any_of(server_.ports().members(), suffers)) {
+      needed = true;
+      if (precedence_.raised()) crew_.kept_apart = now;
+    }
+  }
+  if (needed) precedence_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
+}
+
+// Gives the time to wake again. Calls go round the responders that are on different cores.
+HostTime Responder::take_turn(HostTime now, const std::stop_token& stop) {
+  const std::size_t callers = crew_.on_different_cores;
+  if (!precedence_.raised() || due(now, crew_.kept_apart, kCallsLast) || number_ >= callers ||
+      !expect(now, false).awaits(now))
+    return attend(stop);
+  const auto overdue = [now](const Crew::Post& post) {
+    return now - post.wakes.load(std::memory_order_relaxed) >= kKeptWaiting;
   };
-  if (std::ranges::any_of(server_.ports().members(), suffers))
-    precedence_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
+  Crew::Post& next = crew_.posts[(number_ + 1) % callers];
+  // After a call it leaves its core to the guests at once.
+  if ((overdue(crew_.posts[number_]) || overdue(next)) && next.precedence.call(now, priority_))
+    return now + kStandBy;
+  return std::min(attend(stop), now + kStandBy);
+}
+
+// A reference that cannot be read stands still, so the turn would never end.
+void Responder::answer_call(HostTime now) {
+  if (!keep_house()) return;
+  expect(now, true);
+  for (; now >= HostTime{} && precedence_.goes_on(now); now = crew_.reference.now()) server_.work(now);
 }
 
 // From a wake-up to the next sleep. Gives the time to wake again.

@@ -23,6 +23,7 @@ struct Crew {
     std::atomic<HostTime>
         listened;                 // Renewed every few microseconds while it listens, so it lapses by itself.
     std::atomic<HostTime> wakes;  // While it sleeps.
+    alignas(64) Precedence precedence;
   };
 
   const Options& options;
@@ -34,6 +35,9 @@ struct Crew {
   std::array<Post, kResponders> posts;
   std::atomic<HostTime> published;  // The end of the last tick in which the time was.
   std::atomic<bool> sweep_owed;     // Of every lane, once in each tick.
+  std::atomic<HostTime>
+      kept_apart;  // When a guest last went unserved, and even a raised responder had to wait.
+  std::atomic<std::size_t> on_different_cores;  // The first so many responders are.
 };
 
 // Whether the guest's rounds have found no responder for at least `time`.
@@ -53,6 +57,8 @@ class Responder {
   [[nodiscard]] std::uint64_t heartbeats() const { return heartbeats_.load(std::memory_order_relaxed); }
 
  private:
+  [[nodiscard]] HostTime take_turn(HostTime now, const std::stop_token& stop);
+  void answer_call(HostTime now);
   [[nodiscard]] HostTime attend(const std::stop_token& stop);
   void heed_lateness(HostTime now, Nanos late);
   [[nodiscard]] bool keep_house();
@@ -68,7 +74,8 @@ class Responder {
   const PortTable* port_table_ = nullptr;
   Server server_;
   ReferenceWatch watch_;
-  Precedence precedence_;
+  int priority_;
+  Precedence& precedence_;
   HostTime guests_asked_{};  // Whether they go unserved.
   HostTime house_kept_{};
   HostTime last_fine_{};

@@ -1,7 +1,6 @@
 #include "host/responders.h"
 
 #include <sched.h>
-#include <spdlog/spdlog.h>
 
 #include "base/shortfalls.h"
 #include "platform/placement.h"
@@ -22,24 +21,11 @@ constexpr std::chrono::minutes kRoamsFor{1};
 constexpr std::chrono::seconds kHungAfter{2};
 constexpr int kLooksUntilHung = 8;
 
-// A responder with a core of its own needs none. Nor does one whose policy the operator has chosen.
-int priority_for(const Options& options) {
-  if (options.cpu >= 0 || ::sched_getscheduler(0) != SCHED_OTHER) return 0;
-  const int granted = platform::granted_priority(options.rescue_priority);
-  if (granted < options.rescue_priority) {
-    spdlog::info(
-        "may use real-time priorities only up to {} (RLIMIT_RTPRIO), so busy cores can keep it from its "
-        "guests",
-        granted);
-  }
-  return granted;
-}
-
 }  // namespace
 
-Responders::Responders(const Options& options, const Reference& reference, const PortTable& port_table,
-                       platform::FaultPoints& faults)
-    : priority_(priority_for(options)),
+Responders::Responders(const Options& options, int priority, const Reference& reference,
+                       const PortTable& port_table, platform::FaultPoints& faults)
+    : priority_(priority),
       crew_{options, reference, {options, reference, faults}, {priority_ > 0, reference.now()}} {
   const auto first = std::make_shared<const PortTable>(port_table);
   const std::size_t count = options.cpu >= 0 ? 1 : kResponders;
@@ -49,7 +35,8 @@ Responders::Responders(const Options& options, const Reference& reference, const
                                                       number == 0 ? faults : faults.for_another_thread()));
   }
   for (const auto& responder : responders_) {
-    threads_.emplace_back([&running = *responder](const std::stop_token& stop) {
+    threads_.emplace_back([this, &running = *responder](const std::stop_token& stop) {
+      if (priority_ > 0) platform::take_priority(0);  // It has inherited the head start's.
       platform::prepare_timing_thread(-1);
       platform::ask_for_short_slice();
       running.run(stop);
@@ -93,6 +80,7 @@ bool Responders::one_has_hung() const {
 void Responders::place() {
   std::vector<int> cores = platform::inherited_cores();
   if (crew_.options.cpu >= 0) cores = {crew_.options.cpu};
+  crew_.on_different_cores = std::min(cores.size(), threads_.size());
   const Steady::time_point now = Steady::now();
   int error = 0;
   for (std::size_t number = 0; number < threads_.size(); ++number) {

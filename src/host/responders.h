@@ -13,7 +13,8 @@ namespace cotime::host {
 
 class Responders {
  public:
-  Responders(const Options& options, const Reference& reference, const PortTable& port_table,
+  // `priority` is the highest that they may take.
+  Responders(const Options& options, int priority, const Reference& reference, const PortTable& port_table,
              platform::FaultPoints& faults);
   Responders(const Responders&) = delete;
   Responders& operator=(const Responders&) = delete;

@@ -42,16 +42,20 @@ void require_cpu(int cpu) {
 }
 
 // CAP_SYS_NICE grants any priority, and RLIMIT_RTPRIO those up to itself. A cgroup may still refuse them.
-int granted_priority(int wanted) {
+int take_priority_up_to(int wanted) {
   rlimit limit{};
   ::getrlimit(RLIMIT_RTPRIO, &limit);
   const auto within_limit = static_cast<int>(std::min(limit.rlim_cur, static_cast<rlim_t>(wanted)));
   for (const int priority : {wanted, within_limit}) {
-    bool granted = false;
-    if (priority > 0) std::jthread([&] { granted = take_priority(priority); }).join();
-    if (granted) return priority;
+    if (priority > 0 && take_priority(priority)) return priority;
   }
   return 0;
+}
+
+int granted_priority(int wanted) {
+  int granted = 0;
+  if (wanted > 0) std::jthread([&] { granted = take_priority_up_to(wanted); }).join();
+  return granted;
 }
 
 bool take_priority(int priority) {
@@ -64,8 +68,14 @@ void take_back_priority(pthread_t thread) {
   ::pthread_setschedparam(thread, SCHED_OTHER, &none);
 }
 
+int own_priority() {
+  sched_param own{};
+  ::sched_getparam(0, &own);
+  return own.sched_priority;
+}
+
 void give_way() {
-  if (sched_param own{}; ::sched_getparam(0, &own) == 0 && own.sched_priority > 0) ::sched_yield();
+  if (own_priority() > 0) ::sched_yield();
 }
 
 void sleep_for(Nanos time) {

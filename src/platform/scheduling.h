@@ -21,11 +21,17 @@ void require_cpu(int cpu);
 // The highest real-time priority, up to `wanted`, that this process may take. It is 0 if there is none.
 [[nodiscard]] int granted_priority(int wanted);
 
+// The same, and the calling thread takes it.
+[[nodiscard]] int take_priority_up_to(int wanted);
+
 // Gives the calling thread that real-time priority, or with 0 the normal policy. False if it is refused.
 bool take_priority(int priority);
 
 // Gives another thread the normal policy.
 void take_back_priority(pthread_t thread);
+
+// The calling thread's real-time priority, or 0.
+[[nodiscard]] int own_priority();
 
 // For a thread that spins, every few milliseconds. Under a real-time policy nothing else would let the
 // program's other threads, which have the same priority, onto its core. Otherwise it does nothing.

@@ -34,6 +34,7 @@ Action AgentMachine::on(const Woke& event) {
   synchronizer_.assure(event.assurances);
   phase_ = event.host.phase;
   least_period_ = std::min(event.host.least_period, kRest);
+  cores_ = static_cast<std::int64_t>(std::clamp<std::uint64_t>(event.host.cores_to_spin_on, 1, INT32_MAX));
 
   // Spinning for a dead daemon would, summed over the guests, starve the one that is starting.
   sent_ = std::exchange(daemon_lives_, false);
@@ -72,17 +73,18 @@ Action AgentMachine::on(const Published& event) {
   }
   period_ = choose_period();
 
-  // A guest rests for as long as all the guests would take to spin as it did. So together they spin on one
-  // core at most, and a host that answers slowly is asked less often. One long wait alone costs no rest.
+  // A guest rests for as long as all the guests would take to spin as it did, on the cores that they may use
+  // for that. So a host that answers slowly is asked less often. One long wait alone costs no rest.
   const Nanos rested = std::chrono::abs(event.now - std::exchange(rest_counted_, event.now));
   const Nanos spun = sent_ ? burst_.spun() : Nanos::zero();
   // The wake-up and the work count too, unless the first knock was answered.
   const Nanos spent = spun + (sent_ && spun < Burst::kLeastPatience ? Nanos::zero() : kRoundCost);
-  rest_owed_ = std::min(std::max(rest_owed_ - rested, -kRest) + spent * guests(), 2 * kRest);
-  // But CPU time is never saved at the price of a dropout: the holdover margin must have room for many more
-  // tries.
-  if (const Nanos margin = synchronizer_.holdover_margin(); sent_ && margin > Nanos::zero())
-    rest_owed_ = std::min(rest_owed_, margin / kTriesInMargin);
+  const Nanos price = spent * guests() / cores_;
+  rest_owed_ = std::min(std::max(rest_owed_ - rested, -kRest) + price, std::max(price, 2 * kRest));
+  // But a guest that is SYNCED comes before those that wait to enter, and CPU time is never saved at the
+  // price of a dropout: the holdover margin must have room for many more tries.
+  if (const Nanos margin = synchronizer_.holdover_margin(); margin > Nanos::zero())
+    rest_owed_ = std::min({rest_owed_, 2 * kRest, sent_ ? margin / kTriesInMargin : kUnbounded});
 
   // A daemon that takes turns on its core can be away at the same place for dozens of periods on end. So each
   // unanswered round moves the next to another place, but never so as to add a round.

@@ -41,6 +41,7 @@ class AgentMachine {
   Nanos usual_period_;
   Nanos period_;
   Nanos least_period_{};
+  std::int64_t cores_ = 1;  // On which all the guests may spin.
   Nanos phase_{};
   HostTime published_{};
   bool announced_ = false;

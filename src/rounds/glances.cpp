@@ -36,6 +36,11 @@ HostTime Schedule::next_glance(HostTime after) const {
   return std::min(glance, after + std::max(gap, kShortestSleep));
 }
 
+bool Schedule::awaits(HostTime now) const {
+  return std::ranges::any_of(appointments,
+                             [now](HostTime due) { return due < now - kBusy && due > now - 8 * kRest; });
+}
+
 HostTime Schedule::next_turn(HostTime now, std::span<const HostTime> promised, Nanos apart) const {
   HostTime turn = next_glance(now);
   for (const HostTime other : promised) {

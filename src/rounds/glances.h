@@ -54,6 +54,8 @@ struct Schedule {
   // When somebody must look next, if somebody looks at `after`. It is about the next tick at the latest.
   [[nodiscard]] HostTime next_glance(HostTime after) const;
   [[nodiscard]] bool listens(HostTime now) const { return next_glance(now) < now + kShortestSleep; }
+  // Whether a guest is late, but not yet by so much that it must be paused or dead.
+  [[nodiscard]] bool awaits(HostTime now) const;
 
   // When a responder that goes to sleep should wake. `promised` has the others' times, in order. It leaves
   // them the glances that they will take anyway, and takes the next that is `apart` from theirs. So they take

@@ -20,7 +20,8 @@ namespace cotime::rounds {
 // wake-up.
 constexpr Nanos kTick = sync::kDefaultPeriod;
 
-// How long a guest rests after a round in which it spun in vain, on a crowded host. Twice this is the most.
+// How long a guest rests after a round in which it spun in vain, on a crowded host. Twice this is the most
+// for one that is SYNCED.
 constexpr Nanos kRest = 8 * kTick;
 
 // The most that a guest spins for a responder in one round. It is its share of that rest, but always
@@ -58,6 +59,12 @@ struct Booking {
 // and agents spin, so fewer rounds give a better clock.
 [[nodiscard]] constexpr Nanos least_period(std::size_t guests) {
   return std::min(kPlace * static_cast<std::int64_t>(guests), kRest / 2);
+}
+
+// On how many of the host's cores all its guests may spin. A daemon that cannot rise above them shares its
+// cores with each that is awake, so it needs most of them asleep.
+[[nodiscard]] constexpr std::uint64_t cores_to_spin_on(std::size_t cores, bool daemon_may_rise) {
+  return cores / (daemon_may_rise ? 2 : 4);
 }
 
 // The first time after `time` that lies `phase` after a multiple of `period`.

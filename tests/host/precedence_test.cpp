@@ -3,21 +3,18 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 
+#include <thread>
+
 #include "platform/scheduling.h"
 
 namespace cotime::host {
 namespace {
 
 using namespace std::chrono_literals;
+using platform::own_priority;
 
 constexpr int kHighest = 60;
 constexpr HostTime kRaisedAt{100s};
-
-int own_priority() {
-  sched_param own{};
-  ::sched_getparam(0, &own);
-  return own.sched_priority;
-}
 
 // The times are made up, and the priorities are real.
 class RaisedResponder : public testing::Test {
@@ -25,7 +22,6 @@ class RaisedResponder : public testing::Test {
   void SetUp() override {
     if (platform::granted_priority(kHighest) != kHighest) GTEST_SKIP() << "needs real-time priority";
     precedence.raise(now, 1s);
-    now = precedence.end_turn(now);
   }
   void TearDown() override { platform::take_priority(0); }
 
@@ -35,10 +31,12 @@ class RaisedResponder : public testing::Test {
     Nanos with_rest{};
   };
 
-  Turn take_turn(Nanos work) {
+  // It is called `called_after` into the turn, if that lasts so long.
+  Turn take_turn(Nanos work, Nanos called_after = kUnbounded) {
     const HostTime began = now;
     Turn turn;
     for (precedence.begin_turn(now); now - began < work && precedence.goes_on(now); now += 1us) {
+      if (now - began == called_after) precedence.call(now, kHighest);
       if (own_priority() > 1) turn.above_controllers += 1us;
       if (own_priority() > 0) turn.real_time += 1us;
     }
@@ -47,30 +45,60 @@ class RaisedResponder : public testing::Test {
     return turn;
   }
 
-  Precedence precedence{kHighest};
+  Precedence precedence;
   HostTime now = kRaisedAt;
 };
 
-TEST_F(RaisedResponder, WakesAboveControllersButHoldsThemUpBrieflyAndSeldom) {
+TEST_F(RaisedResponder, OutranksControllersAtACallButHoldsThemUpBriefly) {
   for (const Nanos work : {1us, 10us, 30us, 100us, 10'000us}) {
+    ASSERT_TRUE(precedence.call(now += 2ms, kHighest));
     EXPECT_EQ(own_priority(), kHighest);
-    const Turn turn = take_turn(work);
-    EXPECT_LT(turn.above_controllers, 50us);
-    EXPECT_LT(20 * turn.above_controllers, turn.with_rest);
+    EXPECT_LT(take_turn(work).real_time, 50us);
+    EXPECT_EQ(own_priority(), 1);
   }
+}
+
+TEST_F(RaisedResponder, HoldsThemUpAsBrieflyIfTheCallComesDuringATurn) {
+  const Turn turn = take_turn(10ms, 30us);
+  EXPECT_GT(turn.above_controllers, 0us);
+  EXPECT_LT(turn.above_controllers, 50us);
+}
+
+TEST_F(RaisedResponder, TakesUnderATwentiethFromControllersHoweverOftenItIsCalled) {
+  Nanos held{};
+  for (; now < kRaisedAt + 100ms; now += 10us) {
+    if (precedence.call(now, kHighest)) held += take_turn(10ms).above_controllers;
+  }
+  EXPECT_GT(held, 1ms);
+  EXPECT_LT(held, 5ms);
+}
+
+TEST_F(RaisedResponder, DoesNotSleepThroughACall) {
+  const std::jthread caller([this] { precedence.call(kRaisedAt, kHighest); });
+  const auto began = std::chrono::steady_clock::now();
+  precedence.sleep_for(30s);
+  EXPECT_LT(std::chrono::steady_clock::now() - began, 30s);
+  EXPECT_TRUE(precedence.begin_turn(now));
 }
 
 TEST_F(RaisedResponder, LeavesNormalTasksTimeUnderAFloodEvenIfFourShareACore) {
   const Turn turn = take_turn(100ms);
-  EXPECT_GT(turn.real_time, turn.above_controllers);
+  EXPECT_EQ(turn.above_controllers, 0us);
+  EXPECT_GT(turn.real_time, 0us);
   EXPECT_LT(5 * turn.real_time, turn.with_rest);
 }
 
-TEST_F(RaisedResponder, IsNormalAgainInTimeAndThenNeedNotRest) {
+TEST_F(RaisedResponder, IsNormalAgainInTimeAndThenNeitherRestsNorCanBeCalled) {
   while (now < kRaisedAt + 1s + 2ms) take_turn(1ms);
+  EXPECT_FALSE(precedence.call(now, kHighest));
   EXPECT_EQ(::sched_getscheduler(0), SCHED_OTHER);
-  EXPECT_TRUE(precedence.may_be_raised());
   EXPECT_EQ(take_turn(10ms).with_rest, 10ms);
+}
+
+TEST_F(RaisedResponder, StaysNormalOnceItsPriorityHasBeenTakenBack) {
+  platform::take_back_priority(::pthread_self());
+  EXPECT_EQ(take_turn(1ms).real_time, 0us);
+  EXPECT_FALSE(precedence.raised());
 }
 
 TEST_F(RaisedResponder, IsNormalAgainIfTheReferenceStepsBack) {

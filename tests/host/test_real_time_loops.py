@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 from prerequisites import require
@@ -57,6 +58,20 @@ def test_marked_guests_are_back_within_3_s_and_the_daemon_then_gives_up_its_prio
     for loop in loops:
         plant.kill(loop)
     wait_for(lambda: priorities(plant.daemon) == {0}, 20, "return to normal priority")
+
+
+@pytest.mark.parametrize("mode", ["poll", "windows"])
+def test_no_thread_keeps_the_priority_of_the_daemons_start(plant, mode):
+    require(subprocess.call(["chrt", "-f", "98", "true"]) == 0, "real-time priority")
+    plant.start_daemon("off", "--mode", mode)
+    wait_for(lambda: len(responders_of(plant.daemon)) == 4, 10, "responders")
+
+    def all_are_normal():
+        with suppress(ProcessLookupError):  # Threads for disk work come and go.
+            threads = os.listdir(f"/proc/{plant.daemon.pid}/task")
+            return not any(os.sched_getparam(int(thread)).sched_priority for thread in threads)
+
+    wait_for(all_are_normal, 10, "return to normal priority")
 
 
 def test_a_daemon_that_may_not_be_real_time_says_so_and_serves(plant):

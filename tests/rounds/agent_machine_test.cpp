@@ -235,6 +235,20 @@ TEST(AgentMachine, GuestsThatGoUnansweredAskLessOftenAndSpinOnAboutOneCoreInAll)
   }
 }
 
+TEST(AgentMachine, ACrowdOfAnySizeThatWaitsToEnterSpinsOnTheCoresThatItIsGiven) {
+  for (const std::int64_t guests : {512, 1024, 1900}) {
+    for (const std::int64_t cores : {1, 2, 8}) {
+      World world;
+      world.host.least_period = least_period(static_cast<std::size_t>(guests));
+      world.host.cores_to_spin_on = static_cast<std::uint64_t>(cores);
+      world.answers = [] { return false; };
+      const Nanos spun = world.run_for(10s).spun * guests;
+      EXPECT_LT(spun, cores * 10s) << guests << " on " << cores;
+      EXPECT_GT(spun, cores * 3s) << guests << " on " << cores;
+    }
+  }
+}
+
 TEST(AgentMachine, ASlowGuestMakesUpAMissedRoundAtOnce) {
   World world(kSlowPeriod);
   world.run_for(5s);

@@ -70,6 +70,14 @@ TEST(Glances, APausedGuestIsForgotten) {
   EXPECT_LT(glances_in(60s, paused), 60s / kTick + 500);
 }
 
+TEST(Glances, NoControllerIsInterruptedForAPunctualGuestOrAPausedOne) {
+  const auto awaits = [](HostTime due) { return Schedule{{&due, 1}}.awaits(kStart); };
+  EXPECT_TRUE(awaits(kStart - 2ms));
+  EXPECT_TRUE(awaits(kStart - 300ms));
+  for (const HostTime due : {kStart - 100us, kStart - 1s, HostTime{}, HostTime::min(), HostTime::max()})
+    EXPECT_FALSE(awaits(due));
+}
+
 TEST(Glances, AGuestThatKeepsBookingAndNeverComesCostsNoMoreThanAPausedOne) {
   for (const Nanos ahead : {-1ms, 0ms, 1ms}) {
     const auto always = [ahead](HostTime now) { return now + ahead; };
