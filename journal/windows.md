@@ -103,12 +103,14 @@ On 32 idle vCPUs, in three alternating runs of the benchmark, with no dropout or
 |---|---|---|---|---|---|
 | 1,024 on 32, no weight or priority | before | 3.49 to 4.02 | 1.44 to 1.98 | 2.46 to 2.75 | 144 to 152 |
 | | after | 3.19 to 3.29 | 0.60 to 1.01 | 1.53 to 2.23 | 171 to 194 |
-| 512 on 32 with applications, with both | before | 2.23 to 2.41 | 1.67 to 1.75 | 1.96 to 2.58 | 136 to 145 |
-| | after | 0.87 to 0.88 | 0.29 to 0.31 | 0.35 to 0.38 | 146 to 156 |
+| 512 on 32 with applications, with both | before | 2.08 to 2.14 | 1.59 to 1.78 | 1.59 to 1.85 | 130 to 135 |
+| | after | 0.73 to 0.81 | 0.27 to 0.46 | 0.32 to 0.35 | 143 to 145 |
+| 256 on 4, with both | before | 1.48 to 1.53 | 0.71 to 0.78 | 0.74 to 1.18 | 71 to 76 |
+| | after | 1.07 to 1.25 | 0.31 to 0.35 | 0.37 to 0.42 | 58 to 61 |
 | 1,024 on 8, with both | before | 3.65 to 4.62 | 1.71 to 1.96 | 1.79 to 2.01 | 173 to 180 |
 | | after | 3.37 to 4.76 | 0.73 to 0.92 | 0.60 to 1.01 | 202 to 239 |
 
-A large crowd pays for this with more CPU time. **The rows with a priority may flatter the change.** In those runs the responders had [inherited a priority with no bound](calls.md#what-went-wrong), and they were not repeated.
+A large crowd pays for this with more CPU time. **The last row may flatter the change.** In those runs the responders had [inherited a priority with no bound](calls.md#what-went-wrong), and they were not repeated.
 
 ## What limits it now
 
