@@ -91,3 +91,5 @@ So under these loads the two changes give 9% more dropouts, and 7% less time out
 A longer margin hardly moved the avoidable ones, so they had another cause. All were still proved, and the four that we traced were on a shared oscillator, within 170 ms of its first round.
 That proof starts from the interval at the end of the first round. No frequency is proved by then, so the interval has widened by 20 ns for each microsecond since the quickest exchange: from 205 ns to about 285.
 The young margin is therefore a sixth shorter than the exchanges allow. The flaw is older than this rule, which enters while it still matters.
+
+The proof now starts from that round's own limits too. The same hosts have 173, 911 and 399 dropouts, of which 6 are avoidable.

@@ -128,12 +128,13 @@ void Evidence::narrow_round(const Bracket& bracket) {
 void Evidence::end_round(double asymmetry) {
   if (empty()) return;
   const Proved before = own_.latest();
+  const std::optional<Proof::PastSample> limits = own_.open_round();
   if (!own_.end_round()) {
     assumptions_.contradicted(before, 0);
     return contradict();
   }
   if (on_line() && !line_.end_round()) return contradict();
-  if (shared() && !on_line()) line_.inherit(before.at, before.offset, own_.latest().frequency);
+  if (shared() && !on_line()) line_.inherit(before.at, before.offset, own_.latest().frequency, limits);
   last_round_ = before.at;
   assumptions_.frequency_is_within(own_.latest().frequency);
   // The asymmetry may be wrong by all of itself, as much as if the round had been slower by twice that.

@@ -14,10 +14,13 @@ void Proof::restart(const Envelope& envelope, double steering_limit_ppm) {
   past_samples_left_ = 0;
 }
 
-void Proof::inherit(RawTime at, const Interval& offset, const Interval& frequency) {
+void Proof::inherit(RawTime at, const Interval& offset, const Interval& frequency,
+                    const std::optional<PastSample>& round) {
   proved_ = {at, offset, frequency, proved_.drift};
   has_evidence_ = true;
-  leave_past_sample({{at, offset.low}, {at, offset.high}});
+  PastSample first{{at, offset.low}, {at, offset.high}};
+  if (round) first.absorb(*round, frequency.middle());
+  leave_past_sample(first);
 }
 
 void Proof::assume(const Envelope& envelope, double steering_limit_ppm) {

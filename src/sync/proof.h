@@ -20,11 +20,26 @@ namespace cotime::sync {
 
 class Proof {
  public:
+  struct Limit {
+    RawTime at{};
+    double offset = 0;
+  };
+
+  // The tightest limit on each side, of some run of exchanges.
+  struct PastSample {
+    Limit low;
+    Limit high;
+
+    void absorb(const PastSample& other, double frequency);
+  };
+
   // Forgets all evidence, and takes on these assumptions.
   void restart(const Envelope& envelope, double steering_limit_ppm);
 
-  // Starts from what an earlier proof had found.
-  void inherit(RawTime at, const Interval& offset, const Interval& frequency);
+  // Starts from what an earlier proof had found, and from the limits of its last round. With no frequency
+  // proved yet, those are much tighter than `offset`, which has aged until the round's end.
+  void inherit(RawTime at, const Interval& offset, const Interval& frequency,
+               const std::optional<PastSample>& round = {});
 
   // Changes the assumptions for evidence that is still to come.
   void assume(const Envelope& envelope, double steering_limit_ppm);
@@ -41,6 +56,7 @@ class Proof {
 
   [[nodiscard]] bool has_evidence() const { return has_evidence_; }
   [[nodiscard]] const Proved& latest() const { return proved_; }
+  [[nodiscard]] const std::optional<PastSample>& open_round() const { return round_; }
 
   // Requires evidence, and a time no earlier than latest().at.
   [[nodiscard]] Proved at(RawTime time) const;
@@ -50,19 +66,6 @@ class Proof {
   [[nodiscard]] double least_growth(Nanos age) const;
 
  private:
-  struct Limit {
-    RawTime at{};
-    double offset = 0;
-  };
-
-  // The tightest limit on each side, of some run of exchanges.
-  struct PastSample {
-    Limit low;
-    Limit high;
-
-    void absorb(const PastSample& other, double frequency);
-  };
-
   static constexpr std::size_t kPastSamples = 32;
 
   void note(const Bracket& bracket);

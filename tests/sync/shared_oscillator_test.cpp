@@ -42,6 +42,23 @@ TEST(SharedOscillator, RidesOutTwiceAsLongAsItHasExchanged) {
   }
 }
 
+// Until a frequency is proved, an interval widens by 20 ns in each microsecond that the round goes on.
+TEST(SharedOscillator, ItsFrequencyRestsOnTheFirstRoundsQuickestExchange) {
+  Evidence evidence({.oscillator = OscillatorSetting::kShared});
+  const auto exchange = [&](Nanos at, Nanos leg) {
+    const HostTime host{at};
+    const RawTime guest{at};
+    EXPECT_FALSE(evidence.add({.t1 = host, .t2 = guest + leg, .t3 = guest - leg, .t4 = host}).discard);
+  };
+  for (const Nanos at : {1000ms, 1100ms}) {
+    exchange(at, 100ns);
+    exchange(at + 10us, 300ns);
+    evidence.end_round(0);
+  }
+  // Two round trips of 200 ns, 100 ms apart.
+  EXPECT_NEAR(evidence.latest().frequency.width(), 4 * kPpm, 0.2 * kPpm);
+}
+
 TEST(SharedOscillator, RidesOutAnHourAfterHalfAnHour) {
   SharedRig rig(2, {.period = 125ms, .max_unchecked = 1h});
   rig.run(1800);
