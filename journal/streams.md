@@ -17,7 +17,7 @@ One cache line for both directions gave 385 to 430 ns. One multicast Sync gained
 | **one word: the message's correction field, scrambled with that message's checksum** | Kept |
 
 - **A foreign word passes once in 2^48.** That is not rare enough if each exchange begins by looking at the last one's word: 400 hosts of 512 guests would see it about monthly. So a sender writes its own zero before its message.
-  A daemon of 0.5.0 writes none, and the guest looks all the same, so there that chance remains. Over 99% of the words that pass would give an impossible exchange, which is discarded.
+  A daemon of 0.5.0 writes none, and the guest at first used the word all the same. It now does so only if the Sync says that it is streamed.
 - **The two corrections are not added.** IEEE 1588 would have the host add the request's correction to its own residence. But one counts the guest's nanoseconds, and over 65 µs at 500 ppm the sum is 32 ns wrong. The Delay_Resp returns the guest's alone, with the look's own t4.
 - **No handshake was needed.** The Sync ends the guest's stream, and the Follow_Up ends its looks. The Follow_Up was already withheld after an alarm, so it now vouches for the whole stream. A marker in mid-stream voids the round, as it always did.
 - **Nothing is negotiated.** The request is a hurried one with a flag that 0.5.0 ignores, and the two words lie in spare room of the region's first page. Against 0.5.0's daemon the new agent's streamed exchange proved 260 ns, and its hurried one 240.

@@ -31,8 +31,10 @@ class Exchange {
   // copied out; it matters for Sync only.
   std::optional<Discard> accept(const Packet& reply, RawTime seen);
 
-  // A later look at the Sync that was accepted.
-  void saw_sync_again(const Sighting<RawTime>& look) { sync_seen_.keep_quicker(look); }
+  // A later look at the Sync that was accepted. It counts only if the host says that it streams that Sync.
+  void saw_sync_again(const Sighting<RawTime>& look) {
+    if (sync_.streamed) sync_seen_.keep_quicker(look);
+  }
 
   // By how much the stamps that count were refreshed.
   [[nodiscard]] Nanos request_correction() const { return request_correction_; }

@@ -17,13 +17,14 @@ struct Answer {
   std::uint16_t sync_id = 1;
   std::int64_t served = 5000;
   std::uint64_t timescale = kAssociation.timescale;
+  bool streamed = false;
 };
 
 // Sync, Follow_Up and Delay_Resp. The request entered at 1000, and the Sync left 300 after it was served.
 std::array<Packet, 3> replies_to(const Exchange& exchange, const Answer& answer = {}) {
   const Packet request = exchange.request();
   const HostTime served = host_time(answer.served);
-  const Message sync = sync_for({answer.timescale, 3}, answer.sync_id, served);
+  const Message sync = sync_for({answer.timescale, 3}, answer.sync_id, served, answer.streamed);
   return {encode(sync, request.nonce), encode(follow_up_for(sync, served + Nanos{300}), request.nonce),
           encode(delay_resp_for(decode(request.bytes).value_or(Message{}), answer.timescale, host_time(1000),
                                 served),
@@ -86,13 +87,22 @@ TEST(Exchange, CountsARefreshedStampOnItsSendersClockAndKeepsTheQuickestLook) {
   const Packet response =
       encode(delay_resp_for(request, kAssociation.timescale, {host_time(1500), Nanos{700}}), kNonce);
   EXPECT_EQ(Exchange(kAssociation, Path::kLane, 9, kNonce).accept(response, {}), Discard::kMalformed);
-  for (const Packet& reply : {replies_to(exchange)[0], replies_to(exchange)[1], response})
+  const auto replies = replies_to(exchange, {.streamed = true});
+  for (const Packet& reply : {replies[0], replies[1], response})
     EXPECT_FALSE(exchange.accept(reply, raw_time(6000)));
   exchange.saw_sync_again({raw_time(6200), Nanos{400}});
   exchange.saw_sync_again({raw_time(6400), Nanos{500}});
   const Sample sample = exchange.sample();
   EXPECT_EQ(std::tuple(ns(sample.t3), ns(sample.t4 - sample.residence_to_host)), std::tuple(710, 1500));
   EXPECT_EQ(std::tuple(ns(sample.t1 + sample.residence_to_guest), ns(sample.t2)), std::tuple(5700, 6200));
+}
+
+TEST(Exchange, TakesNoRefreshedStampFromAHostThatDoesNotStream) {
+  Exchange exchange(kAssociation, Path::kLane, 9, kNonce, true);
+  for (const Packet& reply : replies_to(exchange)) EXPECT_FALSE(exchange.accept(reply, raw_time(6000)));
+  exchange.saw_sync_again({raw_time(6200), Nanos{400}});
+  const Sample sample = exchange.sample();
+  EXPECT_EQ(std::tuple(ns(sample.t1 + sample.residence_to_guest), ns(sample.t2)), std::tuple(5300, 6000));
 }
 
 TEST(Responder, LeavesOutACorrectionThatANeighbourPutInTheRequest) {

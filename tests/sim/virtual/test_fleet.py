@@ -111,16 +111,24 @@ def test_a_path_of_lucky_exchanges_is_synced_within_3_s(tmp_path):
     assert not run_virtual(scenario, tmp_path, "--random-paths", "--seed", 1260881366)["breaches"]
 
 
-@known_bug("lucky-path-enters-late")
-def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
+def breaches_on_that_path(tmp_path, transport):
     scenario = written(tmp_path, "seconds = 25\nguests = 4\n")
     drawn = sim(scenario, "--virtual", "--random-paths", "--seed", 1260881366, "--print-scenario").stdout
-    on_the_ring = drawn.replace('transport = "both"', 'transport = "ring"')  # With a lane it is far rarer.
-    sim(written(tmp_path, on_the_ring), "--virtual", "--seed", 1, "--hosts", 16, "--out", tmp_path)
-    report = json.loads((tmp_path / "report.json").read_text())
-    assert {breach["promise"] for breach in report["breaches"]} <= {"recovery_3s"}
+    drawn = drawn.replace('transport = "both"', f'transport = "{transport}"')
+    sim(written(tmp_path, drawn), "--virtual", "--seed", 1, "--hosts", 16, "--out", tmp_path)
+    return json.loads((tmp_path / "report.json").read_text())["breaches"]
+
+
+def test_with_a_lane_that_path_is_synced_within_3_s_on_many_hosts(tmp_path):
+    assert not breaches_on_that_path(tmp_path, "both")
+
+
+@known_bug("lucky-path-enters-late")
+def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
+    breaches = breaches_on_that_path(tmp_path, "ring")  # With a lane the bug is far rarer.
+    assert {breach["promise"] for breach in breaches} <= {"recovery_3s"}
     with the_bug():
-        assert not report["breaches"]
+        assert not breaches
 
 
 @known_bug("slow-path-and-absent-daemon-enter-late")
