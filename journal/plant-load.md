@@ -56,3 +56,14 @@ At full size, one run of each on the quiet machine held every promise, with no d
 
 So a fault that strikes all 512 is still late for the last of them. One thread walks every process tree, and prepares every boot.
 It also still waits for a killed daemon before it signals the applications. In one of four runs of `live_plant`, a power loss was 851 ms late and a crash 363 ms, probably for the same slow death as above.
+
+## Where a killed daemon waits
+
+The slow death was looked for with `crash-loop` cut down to 64 guests on 4 cores. It did not come: in three runs with about 90 kills, no fault was more than 37 ms late.
+In one run the dying threads' kernel stacks were sampled every 4 ms. Its 37 deaths took 4 to 35 ms.
+
+- **inotify is the suspect.** In all 11 deaths of 18 ms or more, most samples showed a thread in state D, in `inotify_release`, `fsnotify_destroy_group` and `__flush_work`. It waits there for a kernel worker, which has neither the daemon's weight nor its priority. That this wait can reach a second on 32 full cores is still a guess.
+- **No thread was seen in a flush,** though 1.5 GB was written and flushed beside the run. The daemon gives no thread a nice value or `SCHED_IDLE`. The agent has no inotify descriptor.
+- **The order of descriptors decides whether the lock waits too.** A small program with a `flock` and a watch was killed 30 times in each order. With the lock opened first, as in the daemon, the lock was free after at most 27.1 ms and the process gone after 27.2. With the watch opened first, they were 4.1 and 25.8 ms.
+
+Nothing was changed. Another order would not help where a supervisor waits for the process to end, as systemd and the simulator do. For that, the daemon must not be the last holder of a watch.
