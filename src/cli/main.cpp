@@ -32,7 +32,7 @@ void give_way_to_kept_release(char** argv) {
 int main(int argc, char** argv) {
   using namespace cotime::cli;
   cotime::platform::survive_lost_pages();  // Any guest can cut its region short.
-  return cotime::platform::run_program("cotime", [&] {
+  cotime::platform::run_program("cotime", [&] {
     give_way_to_kept_release(argv);
     if (argc > 1 && std::string_view(argv[1]) == "sim") become_simulator(argv + 1);
     return Command::main(argc, argv, [](Command& tool) {

@@ -173,5 +173,5 @@ int run(int argc, const char* const* argv) {
 
 int main(int argc, char** argv) {
   cotime::platform::ignore_inherited_umask();
-  return cotime::platform::run_program("cotime-guest", [&] { return cotime::guest::run(argc, argv); });
+  cotime::platform::run_program("cotime-guest", [&] { return cotime::guest::run(argc, argv); });
 }

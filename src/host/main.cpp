@@ -87,5 +87,5 @@ int run(int argc, const char* const* argv) {
 
 int main(int argc, char** argv) {
   cotime::platform::ignore_inherited_umask();
-  return cotime::platform::run_program("cotime-host", [&] { return cotime::host::run(argc, argv); });
+  cotime::platform::run_program("cotime-host", [&] { return cotime::host::run(argc, argv); });
 }

@@ -28,13 +28,15 @@ void finish_output() {
 
 }  // namespace
 
-int run_program(const char* program, const std::function<int()>& body) noexcept {
-  return exit_code_of(program, [&] {
+void run_program(const char* program, const std::function<int()>& body) noexcept {
+  const int exit_code = exit_code_of(program, [&] {
     occupy_standard_descriptors();
     const int code = body();
     finish_output();
     return code;
   });
+  static_cast<void>(std::fflush(stdout));  // What was printed before a failure.
+  ::_exit(exit_code);
 }
 
 void ignore_inherited_umask() { ::umask(S_IWGRP | S_IWOTH); }

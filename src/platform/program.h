@@ -1,4 +1,4 @@
-// What every program does about the state that it inherits from whoever starts it.
+// What every program does about the state that it inherits from whoever starts it, and how it ends.
 #pragma once
 
 #include <functional>
@@ -6,8 +6,9 @@
 namespace cotime::platform {
 
 // For main(). As exit_code_of(), but no file that `body` opens becomes a standard descriptor, and output that
-// cannot be written is a failure.
-[[nodiscard]] int run_program(const char* program, const std::function<int()>& body) noexcept;
+// cannot be written is a failure. It then ends the process with that code. No library is shut down first,
+// since a detached thread may still be inside it.
+[[noreturn]] void run_program(const char* program, const std::function<int()>& body) noexcept;
 
 // For a program all of whose files are its own: only its user may write them, and others may read those that
 // are not made private.
