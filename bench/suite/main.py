@@ -67,7 +67,7 @@ def main() -> int:
     parser.add_argument("--packaged-weight", action=argparse.BooleanOptionalAction,
                         help="give a full host's daemon about the CPU weight of cotime.slice, which needs "
                              "root; by default the goals have it")
-    parser.add_argument("--real-time", choices=("none", "daemon", "all"), default="none",
+    parser.add_argument("--real-time", choices=("none", "daemon", "all"),
                         help="who on a full host may take a real-time priority; all means the agents too. "
                              "By default the goals permit the daemon, and goal/loops all")
     parser.add_argument("--out", type=Path, default=SOURCE / "build/bench-out",
