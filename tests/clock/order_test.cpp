@@ -283,6 +283,14 @@ TEST_F(Order, AStampKeepsItsBoundBetweenACutAndTheHandover) {
   known_bug("stamps-lose-their-bound-before-a-handover", converted(clock, stamp).status == COTIME_SYNCED);
 }
 
+TEST_F(Order, SoDoesOneWhoseCeilingIsCut) {
+  const cotime_stamp stamp = cotime_stamp_now(clock.get());
+  fs::resize_file(beside(rig.page, kCeilingSuffix), 0);
+  known_bug("stamps-lose-their-bound-before-a-handover", !distrusted(converted(clock, stamp)));
+  rig.mend();
+  EXPECT_EQ(converted(clock, stamp).status, COTIME_SYNCED);
+}
+
 TEST_F(Order, NoReadWaitsForAnAgentThatDiesAsItPublishesASlewBack) {
   for (const platform::Point last : kPublishPoints) {
     rig.hook.action = [last](platform::Point point) {
@@ -415,6 +423,21 @@ TEST_F(Order, ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent) {
   const std::int64_t ahead = leap(5s);
   lose_page_between_agents();
   known_bug("handles-disagree-after-a-loss", now(rig.open()).time_ns >= ahead);
+}
+
+TEST_F(Order, AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed) {
+  const Handle other = rig.open();
+  hand_over();
+  // As between the agent's ending the old page and its naming the new one.
+  fs::rename(rig.page, rig.folder / "unnamed");
+  ASSERT_TRUE(is_private(now(clock).epoch));
+  fs::rename(rig.folder / "unnamed", rig.page);
+  rig.advance(90us);
+  const cotime_reading followed = now(other);
+  ASSERT_FALSE(is_private(followed.epoch));
+  const cotime_reading waiting = now(clock);
+  ASSERT_TRUE(waiting.time_ns >= followed.time_ns || (distrusted(waiting) && is_private(waiting.epoch)));
+  known_bug("handles-disagree-after-a-loss", waiting.time_ns >= followed.time_ns);
 }
 
 TEST_F(Order, AHandleIsNotSyncedOnFilesThatNobodyCanMark) {

@@ -303,9 +303,18 @@ TEST_P(Questions, OutlastAKillAtEachFlip) {
 }
 
 TEST_P(Questions, AreOpenedOnTheLastBoundOfAPageThatIsLostWithNoAgent) {
+  const HostTime began = rig.truth() - 8ms - GetParam() - kLead;
   lose_page();
   EXPECT_TRUE(distrusted(converted(clock, taken)));
-  expect_finding_on_new_page();
+  lose_page();
+  const HostTime restarted = rig.truth() - GetParam();  // The old page ends there, by its own time.
+  const auto found = found_on_new_page();
+  ASSERT_EQ(found.has_value(), GetParam() != 0ns);
+  if (found) {
+    EXPECT_EQ(found->from, began);
+    EXPECT_GE(found->until, restarted);
+  }
+  EXPECT_FALSE(found_on_new_page()) << "it is reported once";
 }
 
 TEST_P(Questions, OutlastPagesThatAreLostWithNoAgent) {

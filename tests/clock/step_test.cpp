@@ -81,6 +81,25 @@ TEST(Step, NoneFromAStallAtAnyInstructionOfAPublication) {
   EXPECT_EQ(steps, 0) << "in " << stalls << " stalls";
 }
 
+TEST(Step, NoneOnAMachineSoSlowThatEveryAttemptIsHeldUp) {
+  for (const Nanos stall : {Nanos{100us}, Nanos{10ms}}) {
+    Rig rig;
+    rig.set();
+    const Handle clock = rig.open();
+    rig.hook.after_look = [&] {
+      rig.advance(stall);
+      EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
+    };
+    rig.steer(-1s, times(0.5), Status::kHoldover);
+    ASSERT_EQ(rig.writer->current().slew.rate, times(0.5));
+    rig.advance(rig.next_switch() - rig.counter());
+    const HostTime bend = rig.truth();
+    EXPECT_EQ(now(clock).time_ns, ns(bend));
+    rig.advance(2ms);
+    EXPECT_EQ(now(clock).time_ns, ns(bend + 1ms));
+  }
+}
+
 // A stall that the counter hides from the agent, since it is set back before the agent looks at it again.
 TEST(Step, AMemberThatHasPassedAnOfferMakesItVoid) {
   Rig rig;

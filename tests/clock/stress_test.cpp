@@ -73,7 +73,7 @@ struct Stress : testing::Test {
 
   void read_for_ever(const Handle& clock, std::atomic<std::int64_t>& reads) {
     std::int64_t last = 0;
-    for (std::uint32_t disruptions = 0;; ++tally.reads, ++reads) {
+    for (std::uint32_t disruptions = 0;; ++tally.reads) {
       const std::int64_t highest = tally.highest;
       const std::int64_t earliest = ns(reference());
       const cotime_stamp stamp = cotime_stamp_now(clock.get());
@@ -82,7 +82,10 @@ struct Stress : testing::Test {
       const bool alone = loses_files && is_private(readings[0].epoch);
       if (readings[0].time_ns < (alone ? last : std::max(last, highest))) ++tally.backwards;
       last = readings[0].time_ns;
-      if (!alone) raise_to(tally.highest, last);
+      if (!alone) {
+        raise_to(tally.highest, last);
+        ++reads;  // So a reader that does not follow makes no progress.
+      }
       if (readings[0].disruptions < std::exchange(disruptions, readings[0].disruptions)) ++tally.count_fell;
       if (readings[0].status == COTIME_SYNCED) ++tally.synced;
       cotime_convert(clock.get(), &stamp, 1, &readings[1]);
