@@ -24,3 +24,8 @@ With the agent stopped before it had replaced the page, a new handle read 0.8 s 
 **Test.** `Order.ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent`, expected to fail. Both checkers report this bug by name, for the one epoch that such a loss began.
 
 **Narrowed by the [ceiling](../ceiling.md).** A new clock starts no lower than the old ceiling or the old page, whichever is left: see [lost-files.md](../lost-files.md).
+
+**Widened by it too,** as the second reader of its tests found. A handle on lost files now stands, where 0.5.0's ran on. If it looks for the new page before that has its name, it waits up to 20 ms to look again.
+Another handle may follow meanwhile, and read higher. So one deleted page under a running agent is enough, and both handles may be members. The lower reading has no bound, and is in a private epoch.
+A look at every read would close this, at the price of a system call in each for as long as the files stay lost. A flag in the old page, set once the new one is named, would only narrow it. Neither was built.
+`Order.AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed` is expected to fail.
