@@ -25,7 +25,10 @@ With the agent stopped before it had replaced the page, a new handle read 0.8 s 
 
 **Narrowed by the [ceiling](../ceiling.md).** A new clock starts no lower than the old ceiling or the old page, whichever is left: see [lost-files.md](../lost-files.md).
 
-**Widened by it too,** as the second reader of its tests found. A handle on lost files now stands, where 0.5.0's ran on. If it looks for the new page before that has its name, it waits up to 20 ms to look again.
-Another handle may follow meanwhile, and read higher. So one deleted page under a running agent is enough, and both handles may be members. The lower reading has no bound, and is in a private epoch.
-A look at every read would close this, at the price of a system call in each for as long as the files stay lost. A flag in the old page, set once the new one is named, would only narrow it. Neither was built.
-`Order.AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed` is expected to fail.
+**Widened by it for a while,** as the second reader of its tests found. A handle on lost files stands, where 0.5.0's ran on. If it looked for the new page before that had its name, it waited up to 20 ms to look again.
+Another handle could follow meanwhile, and read higher. So one deleted page under a running agent was enough, and both handles could be members.
+
+Nobody can read on a page before it has its name. So each read on lost files now calls `stat`, and the pause holds only for a file that the handle has failed to open. Those reads have no bound, so no SYNCED one pays.
+A flag in the old page lost on paper: set after the naming it leaves a gap, and a page that is cut short has no room for it.
+`Order.AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed` checks it, and `Stress.ReadersFollow...` again holds private readings to all the others.
+A handle that cannot open the new files still falls behind, in its private epoch.

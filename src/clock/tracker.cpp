@@ -18,7 +18,7 @@ using platform::Access;
 
 constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
 constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
-// An agent that has ended its files names the next ones at once, so the first looks come quickly.
+// An agent that was too busy to lend its files may soon answer, so the first attempts come quickly.
 constexpr Nanos kFirstRetry = std::chrono::microseconds{100};
 
 // Attaches what is still missing. `may_be_member` if only a read-only mount keeps this process from the
@@ -120,7 +120,8 @@ int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noe
 
 Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& read) noexcept {
   const auto following = [&](bool lost) { return follow(from, lost) ? Advice::kFollowed : Advice::kKeep; };
-  if (read.lost || from.notes.shared.status == nullptr) return following(true);
+  if (read.lost) return following(true);
+  if (from.notes.shared.status == nullptr) return has_just_failed(from) ? Advice::kKeep : following(true);
   const Terms& terms = read.seen.terms;
   const View& view = read.seen.view;
   const bool due = look_is_due(view.counter);
@@ -176,15 +177,19 @@ bool Tracker::has_lost_its_name(const Files& mapped) const noexcept {
          (hidden && is_mapped_from_deleted_file(&mapped.region));
 }
 
-// Opens the page's path again, unless that has only just failed. True if `from` is no longer in use.
+bool Tracker::has_just_failed(const Files& from) const {
+  return !has_passed(pause_.load(), failed_at_.load(), from.notes.shared.counter.now());
+}
+
+// Opens the page's path again, unless that has only just failed on the same file. It looks at the path each
+// time, since others may read on a new page as soon as that has its name. True if `from` is no longer in use.
 bool Tracker::follow(const Files& from, bool lost) noexcept {
   if (&files() != &from) return true;
-  const platform::Counter& counter = from.notes.shared.counter;
-  if (lost && !has_passed(pause_.load(), failed_at_.load(), counter.now())) return false;
   const Unobtrusive unobtrusive;
   // The old file is still mapped, so no other can have its number. But one that was cut may be whole again.
   struct stat named{};
   const bool found = ::stat(path_.c_str(), &named) == 0;
+  if (lost && named.st_ino == failed_on_.load() && has_just_failed(from)) return &files() != &from;
   const bool same = platform::is_same_file(named, from.notes.page_file);
   if (found && (!same || lost)) {
     MappedFiles next;
@@ -195,7 +200,8 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
       return true;
   }
   if (lost) {
-    failed_at_.store(counter.now());
+    failed_on_.store(named.st_ino);
+    failed_at_.store(from.notes.shared.counter.now());
     pause_.store(std::clamp(2 * pause_.load(), kFirstRetry, kRetry));
   }
   return &files() != &from;

@@ -51,6 +51,7 @@ class Tracker {
   [[nodiscard]] int open(const Files* earlier, Nanos patience, MappedFiles& result) noexcept;
   [[nodiscard]] bool is_unattended(const HandleState::Careful& read);
   [[nodiscard]] bool has_lost_its_name(const Files& mapped) const noexcept;
+  [[nodiscard]] bool has_just_failed(const Files& from) const;
   [[nodiscard]] bool follow(const Files& from, bool lost) noexcept;
   [[nodiscard]] bool adopt(const Files& from, MappedFiles& next) noexcept;
 
@@ -58,7 +59,8 @@ class Tracker {
   std::atomic<RawTime> looked_{};
   std::atomic<RawTime> named_at_{};
   std::atomic<RawTime> failed_at_{};
-  std::atomic<Nanos> pause_{};         // From then until the next look for a new page.
+  std::atomic<ino_t> failed_on_{};     // The file that had the page's name then, or 0.
+  std::atomic<Nanos> pause_{};         // From then until the next attempt at that file.
   std::atomic<HostTime> host_seen_{};  // The host's published time,
   std::atomic<RawTime> host_since_{};  // and when this handle first saw it.
   std::string path_;

@@ -435,9 +435,7 @@ TEST_F(Order, AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed)
   rig.advance(90us);
   const cotime_reading followed = now(other);
   ASSERT_FALSE(is_private(followed.epoch));
-  const cotime_reading waiting = now(clock);
-  ASSERT_TRUE(waiting.time_ns >= followed.time_ns || (distrusted(waiting) && is_private(waiting.epoch)));
-  known_bug("handles-disagree-after-a-loss", waiting.time_ns >= followed.time_ns);
+  EXPECT_GE(now(clock).time_ns, followed.time_ns);
 }
 
 TEST_F(Order, AHandleIsNotSyncedOnFilesThatNobodyCanMark) {

@@ -79,13 +79,10 @@ struct Stress : testing::Test {
       const cotime_stamp stamp = cotime_stamp_now(clock.get());
       std::array readings{now(clock), cotime_reading{}};
       const std::int64_t latest = ns(reference());
-      const bool alone = loses_files && is_private(readings[0].epoch);
-      if (readings[0].time_ns < (alone ? last : std::max(last, highest))) ++tally.backwards;
+      if (readings[0].time_ns < std::max(last, highest)) ++tally.backwards;
       last = readings[0].time_ns;
-      if (!alone) {
-        raise_to(tally.highest, last);
-        ++reads;  // So a reader that does not follow makes no progress.
-      }
+      raise_to(tally.highest, last);
+      if (!loses_files || !is_private(readings[0].epoch)) ++reads;
       if (readings[0].disruptions < std::exchange(disruptions, readings[0].disruptions)) ++tally.count_fell;
       if (readings[0].status == COTIME_SYNCED) ++tally.synced;
       cotime_convert(clock.get(), &stamp, 1, &readings[1]);
@@ -116,7 +113,7 @@ struct Stress : testing::Test {
   Tally& tally = *static_cast<Tally*>(
       ::mmap(nullptr, sizeof(Tally), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
   std::vector<pid_t> children;
-  bool loses_files = false;  // A handle that has yet to follow is then in order only with itself.
+  bool loses_files = false;  // A reader then makes no progress until it has followed.
 };
 
 TEST_F(Stress, SlewsFlipWhileTheAgentStallsAndIsKilledAtEachStep) {
