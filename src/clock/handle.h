@@ -58,6 +58,7 @@ class HandleState {
   void take_over(HandleState& earlier, const Terms& first);
 
   [[nodiscard]] bool has_had_a_time() const { return mark().cover.present(); }
+  [[nodiscard]] bool has_read_after(std::uint64_t generation) const { return mark().generation > generation; }
 
  private:
   // The handle's count of disruptions is the agent's plus `extra`, for those that the agent never saw.

@@ -6,7 +6,7 @@
 namespace cotime::clock {
 namespace {
 
-// The generations whose bounds stand. None does on files that are lost, since no agent can take them back.
+// The generations whose bounds stand.
 struct Record {
   std::uint64_t first = 0;
   std::uint64_t end = 0;
@@ -24,6 +24,14 @@ Record record_of(const Files& files, const Terms& terms) {
     if (head <= generation || (head & Page::kEnded) != 0) return {};
     generation = head;
   }
+}
+
+// Lost files vouch for no stamp, since an agent may have taken its bound back on others. But an agent ends
+// the page or claims the region before it goes on, so a page that has lost only its ceiling misses nothing.
+bool lacks_only_its_ceiling(const Files& files, const Terms& terms) {
+  return !Cover{load(files.ceiling_file.word)}.present() && files.page.intact() &&
+         (load(files.page.head) & Page::kEnded) == 0 && files.claim().page == files.notes.header.claim &&
+         !files.handle.has_read_after(terms.generation);
 }
 
 }  // namespace
@@ -91,7 +99,8 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
     for (HandleState::Careful result;;) {
       const Files& current = files();
       read_carefully(result);
-      const Record record = result.lost ? Record{} : record_of(current, result.seen.terms);
+      const bool vouches = !result.lost || lacks_only_its_ceiling(current, result.seen.terms);
+      const Record record = vouches ? record_of(current, result.seen.terms) : Record{};
       if (&files() == &current) return record;
     }
   };

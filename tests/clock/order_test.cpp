@@ -286,9 +286,20 @@ TEST_F(Order, AStampKeepsItsBoundBetweenACutAndTheHandover) {
 TEST_F(Order, SoDoesOneWhoseCeilingIsCut) {
   const cotime_stamp stamp = cotime_stamp_now(clock.get());
   fs::resize_file(beside(rig.page, kCeilingSuffix), 0);
-  known_bug("stamps-lose-their-bound-before-a-handover", !distrusted(converted(clock, stamp)));
+  EXPECT_EQ(converted(clock, stamp).status, COTIME_SYNCED);
+  EXPECT_TRUE(distrusted(converted(clock, cotime_stamp_now(clock.get()))));
   rig.mend();
   EXPECT_EQ(converted(clock, stamp).status, COTIME_SYNCED);
+}
+
+TEST_F(Order, ButNotOnceAnAgentHasGoneOnWhereTheHandleCannotFollow) {
+  const cotime_stamp stamp = cotime_stamp_now(clock.get());
+  rig.writer.reset();
+  fs::resize_file(beside(rig.page, kCeilingSuffix), 0);
+  ASSERT_EQ(converted(clock, stamp).status, COTIME_SYNCED);
+  lose_page_between_agents();
+  fs::remove(rig.page);
+  EXPECT_TRUE(distrusted(converted(clock, stamp)));
 }
 
 TEST_F(Order, NoReadWaitsForAnAgentThatDiesAsItPublishesASlewBack) {
