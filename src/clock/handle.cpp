@@ -148,11 +148,15 @@ bool HandleState::note_shared(Last& last, HostTime time) {
   return load(last.owner) != nullptr && seen <= time && swap_if(last.others, seen, time);
 }
 
-// `seen` is from before the look. False if another thread has counted since.
-bool HandleState::count(Count seen, std::uint32_t agents, bool disrupted, std::uint32_t& reported) {
-  Count next = seen;
-  next.reported = std::max(seen.reported, agents + seen.extra + (disrupted ? 1 : 0));
-  if (!disrupted) next.extra = next.reported - agents;
+// `seen` is from before the look. False if another thread has counted since. The time may step as a handle
+// leaves a private epoch, so that counts too.
+bool HandleState::count(Count seen, std::uint32_t agents, bool disrupted, bool alone,
+                        std::uint32_t& reported) {
+  Count next{seen.extra & ~Count::kAlone, seen.reported};
+  if (next != seen && !alone) next = {next.extra + 1, next.reported + 1};
+  next.reported = std::max(next.reported, agents + next.extra + (disrupted ? 1 : 0));
+  if (!disrupted) next.extra = (next.reported - agents) & ~Count::kAlone;
+  if (alone) next.extra |= Count::kAlone;
   reported = next.reported;
   return next == seen || swap_if(count_, seen, next);
 }
@@ -180,7 +184,8 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     const Outcome outcome = outcome_of(result.seen, in_force, earlier, shared.member, result.lost || doubts);
     if (outcome.mark != before && !swap_mark(before, outcome.mark)) continue;
     std::uint32_t disruptions = counted.reported + 1;  // The loss counts for good on the next files.
-    if (!result.lost && !count(counted, terms.disruptions, outcome.disrupted, disruptions)) continue;
+    if (!result.lost && !count(counted, terms.disruptions, outcome.disrupted, outcome.alone, disruptions))
+      continue;
     const auto [time, error, status] = outcome.reading;
     note(last, earlier, time);
     const std::uint64_t epoch = outcome.alone ? private_epoch(result.lost ? kLostSpell : terms.consented)
@@ -215,7 +220,7 @@ void HandleState::take_over(HandleState& earlier, const Terms& first) {
   Count count = load(earlier.count_);
   while (!swap_if(earlier.count_, count, {count.extra + 1, count.reported})) {
   }
-  count_ = {0, count.reported + 1};
+  count_ = {0, count.reported + 2};  // For the loss, and for leaving its private epoch.
   if (!last.cover.present()) return;
   std::uint64_t generation = last.generation;
   if (generation < first.lineage || generation > first.generation) generation = kForeign;

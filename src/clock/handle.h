@@ -63,6 +63,9 @@ class HandleState {
  private:
   // The handle's count of disruptions is the agent's plus `extra`, for those that the agent never saw.
   struct alignas(8) Count {
+    // Set in `extra` while the handle is in a private epoch. So only a careful read can leave that.
+    static constexpr std::uint32_t kAlone = 1U << 31U;
+
     std::uint32_t extra;
     std::uint32_t reported;  // The last that was given out, which may be ahead of the agent's.
 
@@ -92,7 +95,8 @@ class HandleState {
   [[nodiscard]] bool raise(Ceiling& ceiling, const std::atomic<bool>& lost, bool member, Cover seen,
                            Mark wanted);
   [[nodiscard]] static bool note_shared(Last& last, HostTime time);
-  [[nodiscard]] bool count(Count seen, std::uint32_t agents, bool disrupted, std::uint32_t& reported);
+  [[nodiscard]] bool count(Count seen, std::uint32_t agents, bool disrupted, bool alone,
+                           std::uint32_t& reported);
   [[nodiscard]] std::uint64_t private_epoch(std::uint64_t spell) const;
 
   static constexpr unsigned kThreadBits = 8;

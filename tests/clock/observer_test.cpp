@@ -60,8 +60,10 @@ TEST_F(Observer, IsInAPrivateEpochFromAJumpUntilAnExchange) {
   ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
   rig.run_free();
   rig.advance(10ms);
-  EXPECT_TRUE(is_private(now(observer).epoch));
+  const cotime_reading alone = now(observer);
+  EXPECT_TRUE(is_private(alone.epoch));
   rig.resync();
+  for (int read = 0; read < 2; ++read) EXPECT_EQ(now(observer).disruptions, alone.disruptions + 1);
   EXPECT_EQ(now(observer).status, COTIME_SYNCED);
   EXPECT_EQ(now(observer).epoch, before.epoch);
 }

@@ -474,7 +474,7 @@ TEST_F(Order, ALossCountsAsADisruptionWhateverIsLeftOfThePage) {
   fs::resize_file(rig.page, 0);
   EXPECT_EQ(now(clock).disruptions, count + 1);
   rig.mend();
-  EXPECT_EQ(now(clock).disruptions, count + 1);
+  EXPECT_EQ(now(clock).disruptions, count + 2) << "it has left its private epoch";
 }
 
 TEST_F(Order, ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond) {

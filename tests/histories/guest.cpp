@@ -352,7 +352,8 @@ void application() {
     if (member) check_member(onset, got);
     check_against_synced(onset, got);
     if (opens) continue;
-    note(tally.count_fell, std::int64_t{last.disruptions} - got.disruptions);
+    const int due = is_private(last.epoch) && !is_private(got.epoch) ? 1 : 0;
+    note(tally.count_fell, std::int64_t{last.disruptions} + due - got.disruptions);
     if (got.epoch == last.epoch || !has(kMoves)) note(tally.thread_back, last.time_ns - got.time_ns);
     note(tally.handle_back, onset.fall(onset.handle, got));
     world.memories.handles[team].raise(got);

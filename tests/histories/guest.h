@@ -53,7 +53,7 @@ struct Tally {
   std::int64_t unbounded_reads = 0;
   std::int64_t false_bound = 0;
   std::int64_t lost_bound = 0;    // 1 if a read that began on lost files had one.
-  std::int64_t count_fell = 0;    // Of a thread's disruptions.
+  std::int64_t count_fell = 0;    // Of a thread's disruptions. They must rise as it leaves a private epoch.
   std::int64_t thread_back = 0;   // In any epoch, unless consent has come.
   std::int64_t handle_back = 0;   // Likewise.
   std::int64_t members_back = 0;  // Within an epoch.

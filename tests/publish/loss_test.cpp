@@ -469,7 +469,7 @@ TEST_F(Loss, ThreadsThatFollowAtOnceCountNoMoreThanOneWould) {
         });
       }
     }
-    EXPECT_EQ(now(clock).disruptions, counted + 1);
+    EXPECT_EQ(now(clock).disruptions, counted + 2);  // The loss, and the end of its private epoch.
   }
 }
 
