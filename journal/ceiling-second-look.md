@@ -32,7 +32,9 @@ The build had [streams](streams.md) and the earlier entry into SYNCED.
 2. Twice a member read below an observer's SYNCED reading, by 728 and 37 µs, at an undated marker while the daemon was away. The manual listed that only for a jump, and there was none. Its limit is now worded for any undated marker.
 3. A cut ceiling [takes the bound from young stamps](bugs/stamps-lose-their-bound-before-a-handover.md). That was known only of the page and the region, where the soak saw it too.
 
-It did not try unmarked jumps, consents, alarms, snapshots or VMs.
+Findings 1 and 3 have since been fixed, and 2 is [a proved limit](bugs/jump-back-without-a-date.md). For 1, a bit in the handle's count notes the private epoch. The quick read already compares that count, so it has no more to do.
+
+The soak did not try unmarked jumps, consents, alarms, snapshots or VMs.
 
 By hand, a user who was no member could not write, cut, delete, rename or change the mode of any of the clock's files or the host's. It could not make a consent, mark the guest or save. A member's 42,120 readings meanwhile were all SYNCED.
 Three containers had the clock's folder, read-only, and no `/proc` or `/dev`. They read SYNCED: one as an observer, one as a member by its group, one as root. So they did after a killed agent, and after a deleted page.
@@ -63,7 +65,7 @@ Three containers had the clock's folder, read-only, and no `/proc` or `/dev`. Th
 
 The rewritten tests of consent were not read.
 
-We tried `Stress.ReadersFollow...` with private readings held to the others again, and 70,977 of 1.9 million were lower. That is [a real loss against 0.5.0](bugs/handles-disagree-after-a-loss.md).
+We tried `Stress.ReadersFollow...` with private readings held to the others again, and 70,977 of 1.9 million were lower. That was [a real loss against 0.5.0](bugs/handles-disagree-after-a-loss.md), and is fixed.
 We first took the size of those falls, up to 18 s, for a second bug. It comes from the rig, which moves the counter on by 262 µs at each publication.
 
 ## Promises that were reworded
@@ -71,5 +73,5 @@ We first took the size of those falls, up to 18 s, for a second bug. It comes fr
 | words | verdict |
 |---|---|
 | Observers get less order, members must be honest, and a marker adds up to 67 µs | They are the design, as it was decided beforehand |
-| Order holds "in its epoch" | 0.5.0 also said to compare times only within an epoch. But private epochs are now common, and a handle stands in one where it ran on. So the same words cover less, and the known issues now say so |
-| `disruptions` does not rise as a private epoch ends | A sentence in place of a fix |
+| Order holds "in its epoch" | 0.5.0 also said to compare times only within an epoch. But private epochs are now common, and a handle stands in one where it ran on. So the same words cover less |
+| `disruptions` does not rise as a private epoch ends | A sentence in place of a fix. It rises now |
