@@ -32,3 +32,7 @@ Nobody can read on a page before it has its name. So each read on lost files now
 A flag in the old page lost on paper: set after the naming it leaves a gap, and a page that is cut short has no room for it.
 `Order.AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed` checks it, and `Stress.ReadersFollow...` again holds private readings to all the others.
 A handle that cannot open the new files still falls behind, in its private epoch.
+
+**It could also be ahead.** The audit once saw a thread open a new handle and read 65,535 ns below its old one, after a marked pause in which the page's folder was deleted. That is from a quantum's top to its foot.
+A handle on lost files stood at the top of each stair, which it could write in no ceiling, while the new clock was adrift at the foot. It now stands a quantum lower, as the agent keeps the ceilings that it has ended.
+`Order.NorHasItClimbedAboveTheNewClockMeanwhile` failed by the same 65,535 ns without that. The audit's record was not kept, so that this was its cause is an inference.

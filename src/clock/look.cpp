@@ -25,7 +25,7 @@ void copy_terms(const Page& page, std::uint64_t head, Cover ceiling, Terms& term
 }
 
 // Members had got as far as the ceiling, unless it is that which has been written over.
-Verdict judge_lost(const Terms& terms, Cover ceiling, const View& view) {
+Verdict judge_lost(const Terms& terms, Cover ceiling, View view) {
   // The ceiling of a clock that was never set is at zero.
   if (terms.generation == 0 && ceiling.present() && ceiling.foot() > HostTime{})
     return {.held = true, .stand = ceiling.top()};
@@ -33,6 +33,8 @@ Verdict judge_lost(const Terms& terms, Cover ceiling, const View& view) {
   const bool plausible =
       ceiling.present() && ceiling.foot() < held_time(terms.next.model, view.counter) + kPlausible;
   if (plausible || ceiling.names(terms.generation)) reached = std::max(reached, ceiling.foot());
+  // The new clock may be at a stair's foot, and cannot learn that this handle has stood at its top.
+  if (view.host.time > HostTime{}) view.host.time -= kQuantum;
   return judge(terms, Cover::of(reached, terms.generation, true), view);
 }
 

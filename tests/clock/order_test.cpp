@@ -449,6 +449,18 @@ TEST_F(Order, AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed)
   EXPECT_GE(now(clock).time_ns, followed.time_ns);
 }
 
+TEST_F(Order, NorHasItClimbedAboveTheNewClockMeanwhile) {
+  rig.mark();
+  hand_over();
+  fs::rename(rig.page, rig.folder / "unnamed");
+  rig.freeze(10ms);
+  rig.publish_host_time();
+  const std::int64_t climbed = now(clock).time_ns;
+  EXPECT_GT(climbed, ns(rig.truth() - 4 * kQuantum));
+  fs::rename(rig.folder / "unnamed", rig.page);
+  EXPECT_GE(now(rig.open()).time_ns, climbed);
+}
+
 TEST_F(Order, AHandleIsNotSyncedOnFilesThatNobodyCanMark) {
   for (const bool ceiling_is_left : {true, false}) {
     rig.writer.reset();
