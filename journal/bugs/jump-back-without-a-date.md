@@ -15,3 +15,6 @@
 **An undated marker needs no jump to put a member below an observer.** A [soak](../ceiling-second-look.md) saw 728 µs, while the daemon was away. The ceiling's design promises observers that order only across a dated marker, and it cannot do more.
 Take two histories with no daemon. In one, 10 s pass after the last read of any member, the agent included, and an observer then reads SYNCED. In the other no time passes, and the counter leaps by 10 s. Both end in an undated marker.
 A member sees the same counter and the same files in each, so it gives the same time. To be in order in the first, it must be 10 s ahead in the second, and could not be SYNCED within 3 s. The cure is to make the observer a member.
+
+**A region that is cut short** may have hidden such a marker, so the new clock starts from the ceiling too. The simulator's judge held the next epoch to an observer's SYNCED readings, which the audit never did, and a run of random faults failed by 1.3 ms.
+With 16 guests and one cut, 13 runs of 20 failed, by 24 ms in one. None of 20 did when only members' readings counted. An observer's SYNCED reading now binds the others in its own epoch alone.

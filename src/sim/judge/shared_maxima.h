@@ -20,6 +20,7 @@ class SharedMaxima {
   struct alignas(64) Slot {
     std::atomic<std::uint64_t> epoch;
     std::atomic<std::int64_t> time_ns;
+    std::atomic<std::int64_t> members_ns;  // A later epoch starts from the ceiling, which knows no observer.
   };
   static constexpr std::size_t kSlots = 64;
   using Slots = std::array<Slot, kSlots>;
@@ -46,11 +47,12 @@ class SharedMaxima {
     // Pairs with raise(): a reading that is seen here was finished before the caller's next one began.
     void look() {
       const auto load = [&](std::size_t slot) {
-        return host_time(slots_.at(slot).time_ns.load(std::memory_order_acquire));
+        return host_time(slots_.at(slot).members_ns.load(std::memory_order_acquire));
       };
       floors_ = {};
       if (parted_ != nullptr) private_floor_ = host_time(parted_->time_ns.load(std::memory_order_acquire));
-      floors_.in_epoch = load(slot_);
+      floors_.in_epoch = host_time(slots_.at(slot_).time_ns.load(std::memory_order_acquire));
+      members_floor_ = load(slot_);
       // Each epoch answers to the one before it alone, so that one breach is not charged to them all.
       std::optional<std::size_t> before;
       for (std::size_t slot = 0; slot < slot_; ++slot) {
@@ -60,24 +62,24 @@ class SharedMaxima {
     }
 
     // A reading that `binds` nobody, as some of an observer's do, is only held to the others.
-    Floors raise(std::uint64_t epoch, HostTime time, bool binds = true) {
+    Floors raise(std::uint64_t epoch, HostTime time, bool binds = true, bool member = true) {
       if (ns(time) == 0) return floors_;
       if (clock::is_private(epoch)) return raise_private(epoch, time);
       parted_ = nullptr;
       if (const std::size_t slot = slot_of(epoch); slot != slot_) {
-        floors_ = {.in_earlier_epochs = reached_[slot_] && slot > slot_ ? floors_.in_epoch : HostTime{}};
+        floors_ = {.in_earlier_epochs = reached_[slot_] && slot > slot_ ? members_floor_ : HostTime{}};
         slot_ = slot;
       }
       reached_.set(slot_);
-      if (binds) lift(slots_.at(slot_), time);
+      if (binds) lift(slots_.at(slot_).time_ns, time);
+      if (binds && member) lift(slots_.at(slot_).members_ns, time);
       return floors_;
     }
 
    private:
-    static void lift(Slot& slot, HostTime time) {
-      std::int64_t seen = slot.time_ns.load(std::memory_order_relaxed);
-      while (seen < ns(time) &&
-             !slot.time_ns.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
+    static void lift(std::atomic<std::int64_t>& highest, HostTime time) {
+      std::int64_t seen = highest.load(std::memory_order_relaxed);
+      while (seen < ns(time) && !highest.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
       }
     }
 
@@ -94,13 +96,13 @@ class SharedMaxima {
     // Its first reading answers to the shared epoch that the handle has just left.
     Floors raise_private(std::uint64_t epoch, HostTime time) {
       Floors floors;
-      if (parted_ == nullptr && reached_[slot_]) floors.in_earlier_epochs = floors_.in_epoch;
+      if (parted_ == nullptr && reached_[slot_]) floors.in_earlier_epochs = members_floor_;
       if (parted_ != nullptr && parted_->epoch == epoch) {
         floors.in_epoch = private_floor_;
       } else {
         parted_ = &private_slots_.at(take(private_slots_, epoch));
       }
-      lift(*parted_, time);
+      lift(parted_->time_ns, time);
       return floors;
     }
 
@@ -115,6 +117,7 @@ class SharedMaxima {
     std::size_t slot_ = 0;
     Slot* parted_ = nullptr;  // Of the private epoch that it is in.
     HostTime private_floor_{};
+    HostTime members_floor_{};
     std::bitset<kSlots> reached_;
     Floors floors_;
   };
@@ -125,6 +128,7 @@ class SharedMaxima {
       for (Slot& slot : slots) {
         slot.epoch = 0;
         slot.time_ns = 0;
+        slot.members_ns = 0;
       }
     }
   }

@@ -30,8 +30,10 @@ clock::Status read_once(cotime_clock* clock, SharedMaxima::View& maxima, ReaderL
   const HostTime after = true_now();
   const auto status = static_cast<clock::Status>(reading.status);
   // No ceiling covers an observer, so only its bound and a marker's date tell how far it had got.
-  const bool binds = (dated && status == clock::Status::kSynced) || cotime_is_member(clock) != 0;
-  const auto [floor, earlier_epochs_floor] = maxima.raise(reading.epoch, host_time(reading.time_ns), binds);
+  const bool member = cotime_is_member(clock) != 0;
+  const bool binds = member || (dated && status == clock::Status::kSynced);
+  const auto [floor, earlier_epochs_floor] =
+      maxima.raise(reading.epoch, host_time(reading.time_ns), binds, member);
   log.observe({.floor = floor,
                .earlier_epochs_floor = earlier_epochs_floor,
                .before = before,

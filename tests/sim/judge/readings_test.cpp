@@ -568,6 +568,20 @@ TEST(Epochs, TwoReadersInOnePrivateOneAreComparedAndSoIsOneThatComesBack) {
   EXPECT_EQ(read(one, 7, 40), std::pair(60L, 0L));
 }
 
+TEST(Epochs, ALaterOneAnswersToTheMembersAlone) {
+  SharedMaxima maxima{};
+  SharedMaxima::View member(maxima);
+  SharedMaxima::View observer(maxima);
+  member.raise(7, host_time(30));
+  observer.raise(7, host_time(50), true, false);
+  member.look();
+  EXPECT_EQ(member.raise(7, host_time(40)).in_epoch, host_time(50));
+  for (int read = 0; read < 2; ++read) {
+    member.look();
+    EXPECT_EQ(member.raise(8, host_time(45)).in_earlier_epochs, host_time(40));
+  }
+}
+
 TEST(Epochs, AReadingThatBindsNobodyIsStillHeldToTheOthers) {
   SharedMaxima maxima{};
   SharedMaxima::View member(maxima);
