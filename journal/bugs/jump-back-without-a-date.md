@@ -18,3 +18,5 @@ A member sees the same counter and the same files in each, so it gives the same 
 
 **A region that is cut short** may have hidden such a marker, so the new clock starts from the ceiling too. The simulator's judge held the next epoch to an observer's SYNCED readings, which the audit never did, and a run of random faults failed by 1.3 ms.
 With 16 guests and one cut, 13 runs of 20 failed, by 24 ms in one. None of 20 did when only members' readings counted. An observer's SYNCED reading now binds the others in its own epoch alone.
+
+A second reader checked that change. It matches what the ceiling promises after a loss, but it is looser than the cut needs: the judge no longer holds a new epoch to an observer when a dated marker comes with a lost page. And 0.5.0's judge held it to every reader.
