@@ -20,4 +20,7 @@ The agent also waited for `last-page` twice, and SYNCED took 2.7 s. Silence now 
 
 **Cost.** The time since that entry is not added. So a clock that was ahead starts lower than its readers by the time that no agent ran, [as when the region is lost](handles-disagree-after-a-loss.md). Open handles stand at their marks.
 
-**Tests.** `test_an_upgrade_after_a_lost_page_sets_no_clock_back` and the two after it, in tests/packaging/test_mixed_consent.py, and `UnlabelledCopy.*`.
+**Open again, for the upgrade from 0.5.0.** The [ceiling](../ceiling.md) replaced `PATH.last`, so an old page that is lost leaves nothing that the new agent reads. The tests went with that file, until a second reader missed them.
+A fix would take a floor from 0.5.0's `PATH.last`, as the upgrade does from its page. It has not been tried.
+
+**Tests.** `test_an_upgrade_after_a_lost_page_sets_no_clock_back` and the one after it, in tests/packaging/test_mixed_consent.py, are expected to fail.
