@@ -2,7 +2,7 @@
 
 option(COTIME_PROGRAMS "Build the daemon, agent, tool and simulator, not just libcotime" ${PROJECT_IS_TOP_LEVEL})
 option(COTIME_PYTHON "Build the Python package" ${COTIME_PROGRAMS})
-option(COTIME_TESTS "Build the tests, benchmarks, examples and experiments" OFF)
+option(COTIME_TESTS "Build the tests, benchmarks and examples" OFF)
 option(COTIME_STATIC_AGENT "Put the C++ libraries inside the agent, which then starts sooner" ON)
 option(COTIME_WERROR "Treat warnings as errors" OFF)
 set(COTIME_SANITIZE "" CACHE STRING "A value for -fsanitize=, such as address,undefined or thread")

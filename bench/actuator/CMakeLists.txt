@@ -1,6 +1,6 @@
 add_library(actuator_contest STATIC contest.cpp program.cpp)
 target_include_directories(actuator_contest PUBLIC ${PROJECT_SOURCE_DIR}/bench)
-target_link_libraries(actuator_contest PUBLIC cotime::cotime cotime_transport CLI11::CLI11 fmt::fmt
+target_link_libraries(actuator_contest PUBLIC cotime::cotime cotime_regions CLI11::CLI11 fmt::fmt
                                               nlohmann_json::nlohmann_json Threads::Threads)
 
 add_executable(bench_actuator main.cpp)

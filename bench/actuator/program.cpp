@@ -11,8 +11,8 @@
 #include "base/kernel_clocks.h"
 #include "platform/mapping.h"
 #include "platform/scheduling.h"
+#include "regions/regions.h"
 #include "transport/marking.h"
-#include "transport/regions.h"
 
 namespace cotime::bench {
 namespace {
@@ -148,7 +148,7 @@ int run_contest(int argc, char** argv, const std::vector<Contender>& contenders)
   }
   const char* const regions = std::getenv("COTIME_REGIONS");
   if (regions != nullptr && std::ranges::find(chosen, "marker") != chosen.end()) {
-    report["untrusted_after"] = notice_marker(transport::guest_path(regions, "guest"));
+    report["untrusted_after"] = notice_marker(regions::guest_path(regions, "guest"));
     if (!json) fmt::print("UNTRUSTED after a marker: {}\n", report["untrusted_after"].dump());
   }
   if (json) fmt::print("{}\n", report.dump(2));

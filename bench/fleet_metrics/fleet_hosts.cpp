@@ -14,7 +14,7 @@
 #include "host/metrics.h"
 #include "platform/stop_signal.h"
 #include "ptp/sample.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace {
 
@@ -59,11 +59,11 @@ class Host {
                           .vouching = {.pauses = records::PauseVouching::kLaunch}}) {
     for (std::size_t i = 0; i < guests; ++i) {
       const std::string name = fmt::format("cell-{:02}", i);
-      const auto path = transport::guest_path(folder, name);
-      transport::create_region<GuestRegion>(path);
+      const auto path = regions::guest_path(folder, name);
+      regions::create_region<GuestRegion>(path);
       views_.push_back({.name = name,
                         .region = std::make_shared<const platform::Mapping>(
-                            transport::map_region<GuestRegion>(path, platform::Access::kWrite))});
+                            regions::map_region<GuestRegion>(path, platform::Access::kWrite))});
       std::filesystem::remove(path);
     }
     metrics_ = host::start_metrics(context_);

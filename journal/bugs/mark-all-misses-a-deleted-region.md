@@ -6,7 +6,7 @@
 
 **Cause.** Both took the guests' names from the folder's listing. The sleep hook never looked for earlier files at all.
 
-**Fix.** Both go through `transport::tell_guests`. It tells the present regions first, and then searches every process for files with the folder's prefix or its aliases' prefix. `mark` adds what the launch records know. Whoever cannot be told is named, and the exit code is not 0. Nothing is printed until all are told, since an output may block.
+**Fix.** Both go through `regions::notify_guests`. It tells the present regions first, and then searches every process for files with the folder's prefix or its aliases' prefix. `mark` adds what the launch records know. Whoever cannot be told is named, and the exit code is not 0. Nothing is printed until all are told, since an output may block.
 
 Our first version passed its own tests and still missed every VM under real libvirt, even by name. It moved an alias aside before deleting it, and /proc then showed QEMU's file under that random name. Only folders are moved aside now.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Entries were opened by name with links followed, and written with no look at what they were.
 
-**Fix.** `transport::open_entry` takes only a plain file, follows no link, and refuses a second name of a file that is neither the folder's owner's nor cotime's. All later steps use its descriptor. Root also refuses to reach the folder by another user's link.
+**Fix.** `regions::open_entry` takes only a plain file, follows no link, and refuses a second name of a file that is neither the folder's owner's nor cotime's. All later steps use its descriptor. Root also refuses to reach the folder by another user's link.
 
 **Tests.** `test_root_writes_through_no_link_in_the_folder` and `test_root_follows_no_link_that_stands_for_the_folder`, in tests/host/test_lesser_users.py.

@@ -6,6 +6,6 @@
 
 **Cause.** Root waited without limit for locks on files that others can open.
 
-**Fix.** Both use `transport::FolderLock`: a file of mode 0600, and a wait with a limit.
+**Fix.** Both use `regions::FolderLock`: a file of mode 0600, and a wait with a limit.
 
 **Tests.** `test_no_lock_that_a_user_can_take_holds_up_a_launch`, in tests/host/test_lesser_users.py.

@@ -11,7 +11,7 @@ cotime_library(cli
   cotime_ptp
   cotime_qualify
   cotime_run
-  cotime_transport
+  cotime_regions
   cotime_vm
   fmt::fmt
   nlohmann_json::nlohmann_json

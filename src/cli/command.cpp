@@ -7,7 +7,7 @@
 #include "base/default_paths.h"
 #include "base/errors.h"
 #include "config/command_line.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::cli {
 
@@ -83,7 +83,7 @@ Command& Command::clock(std::filesystem::path& page) {
 }
 
 Command& Command::regions(std::filesystem::path& folder) {
-  folder = transport::kDefaultRegionFolder;
+  folder = regions::kDefaultRegionFolder;
   return option("--regions", folder, "The host's folder of regions");
 }
 

@@ -12,7 +12,7 @@
 #include "cli/causes.h"
 #include "cli/text.h"
 #include "monitor/incident_watch.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::cli {
 namespace {
@@ -25,7 +25,7 @@ using Logs = std::map<std::string, std::vector<Incident>>;
 
 // The daemon logs once a second, and not at all while it is dead, which is the likeliest cause of a dropout.
 void add_what_the_region_shows(std::vector<Incident>& logged, const fs::path& path) try {
-  const auto mapping = transport::map_region<GuestRegion>(path, platform::Access::kRead);
+  const auto mapping = regions::map_region<GuestRegion>(path, platform::Access::kRead);
   const auto& region = mapping.as<GuestRegion>();
   const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
   if (!now.reference) return;
@@ -39,7 +39,7 @@ void add_what_the_region_shows(std::vector<Incident>& logged, const fs::path& pa
 
 Records records_of(const fs::path& folder, const fs::path& regions, const std::string& wanted) {
   std::vector<std::string> guests = monitor::logged_guests(folder);
-  if (!regions.empty()) std::ranges::copy(transport::guest_names(regions), std::back_inserter(guests));
+  if (!regions.empty()) std::ranges::copy(regions::guest_names(regions), std::back_inserter(guests));
   Records records;
   for (const std::string& guest : guests) {
     if (wanted.empty() || guest == wanted)
@@ -56,7 +56,7 @@ Logs read_logs(const fs::path& folder, const fs::path& regions, const Records& r
   for (const auto& record : records) logs[record.first];
   const auto read = [&](const std::string& guest, std::size_t most, Nanos from) {
     auto incidents = monitor::read_incidents(monitor::log_folder(folder, guest), most, from);
-    if (!regions.empty()) add_what_the_region_shows(incidents, transport::guest_path(regions, guest));
+    if (!regions.empty()) add_what_the_region_shows(incidents, regions::guest_path(regions, guest));
     monitor::count_gaps(incidents);
     return incidents;
   };
@@ -134,8 +134,8 @@ Answer host_events(const fs::path& logs, const fs::path& regions, const std::str
   for (const auto& [name, incidents] : read) {
     std::error_code no_access;
     const bool has_left =
-        !regions.empty() && fs::symlink_status(transport::guest_path(regions, name), no_access).type() ==
-                                fs::file_type::not_found;
+        !regions.empty() &&
+        fs::symlink_status(regions::guest_path(regions, name), no_access).type() == fs::file_type::not_found;
     list(entries, name, incidents, has_left);
     // The host is not asked about a guest that was away all the time, unless by its name.
     if (!guest.empty() || (!regions.empty() && !has_left) || was_watched(records.at(name), period))

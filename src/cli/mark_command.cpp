@@ -9,9 +9,9 @@
 #include "cli/region_paths.h"
 #include "cli/text.h"
 #include "config/command_line.h"
-#include "transport/regions.h"
-#include "transport/regrowth.h"
-#include "transport/telling.h"
+#include "regions/notify.h"
+#include "regions/regions.h"
+#include "regions/repair.h"
 #include "vm/marked_region.h"
 #include "vm/sought_guests.h"
 
@@ -26,7 +26,7 @@ struct MarkArguments {
 };
 
 // Only root sees a VM's QEMU, but anybody may read its launch's record.
-void note_hidden_vms(const vm::SoughtGuests& guests, transport::Told& told) {
+void note_hidden_vms(const vm::SoughtGuests& guests, regions::Notified& told) {
   for (const vm::LaunchRecord& launch : guests.launches()) {
     if (::geteuid() != 0 && launch.has_lost_region() && !told.earlier_files.contains(launch.file()))
       told.fail(kExitCheckFailed,
@@ -43,7 +43,7 @@ bool names_folder(const std::filesystem::path& setting, const std::filesystem::p
 }
 
 // The package makes the default folder at every boot, and regions stay in it when the daemon moves away.
-void note_other_folder(const std::filesystem::path& folder, bool found_nobody, transport::Told& told) {
+void note_other_folder(const std::filesystem::path& folder, bool found_nobody, regions::Notified& told) {
   constexpr const char* kSettings = "/etc/cotime/host.toml";
   const auto served = config::path_in_settings(kSettings, "regions");
   if (!served.empty() && !names_folder(served, folder)) {
@@ -65,7 +65,7 @@ int mark(const Command& command, const MarkArguments& arguments) {
     markers[guest] = marked.marks;
     return marked.shortfall;
   };
-  transport::Told told = transport::tell_guests(guests.sought(), raise);
+  regions::Notified told = regions::notify_guests(guests.sought(), raise);
   note_hidden_vms(guests, told);
   if (arguments.all && markers.empty() && !is_directory(folder))
     told.fail(kExitBadInput, arguments.regions.string() + " is not a folder of regions");

@@ -19,8 +19,8 @@
 #include "qualify/kvm_clock.h"
 #include "qualify/trial.h"
 #include "records/marking.h"
+#include "regions/regions.h"
 #include "transport/marking.h"
-#include "transport/regions.h"
 
 namespace cotime::cli {
 namespace {
@@ -169,13 +169,13 @@ json measure_trial(const std::vector<std::string>& daemon_flags, const Stopwatch
   if (const std::string failure = trial.failure(); !failure.empty()) return {{"trial_failure", failure}};
   json measured = measure_named_guest(trial.region(), {}, watch);
   measured["mapping"] = measure_mapping(
-      transport::map_region<GuestRegion>(trial.region(), platform::Access::kRead).as<GuestRegion>());
+      regions::map_region<GuestRegion>(trial.region(), platform::Access::kRead).as<GuestRegion>());
   if (const std::string failure = trial.failure(); !failure.empty()) measured["trial_failure"] = failure;
   return measured;
 }
 
 json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, const Stopwatch& watch) {
-  const auto mapping = transport::map_region<GuestRegion>(
+  const auto mapping = regions::map_region<GuestRegion>(
       region, pauser.pause ? platform::Access::kWrite : platform::Access::kRead);
   auto& shared = mapping.as<GuestRegion>();
   std::optional<qualify::Pause> pause;
@@ -218,7 +218,7 @@ json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
   if (const fs::path path = survey.value("/region/path"_json_pointer, "");
       ::access(path.c_str(), R_OK) == 0 && !survey.at("region").contains("problem")) {
     measured["mapping"] =
-        measure_mapping(transport::map_region<GuestRegion>(path, platform::Access::kRead).as<GuestRegion>());
+        measure_mapping(regions::map_region<GuestRegion>(path, platform::Access::kRead).as<GuestRegion>());
   }
   if (!survey.contains("reading")) return measured;
   const OpenClock opened = open_clock(clock);

@@ -12,7 +12,7 @@
 #include "control/control.h"
 #include "monitor/condition.h"
 #include "records/claim.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::cli {
 namespace {
@@ -38,10 +38,10 @@ records::GuestReport report_in(const GuestRegion& region) {
 
 // The region may be lost before the agent has read it. A full folder must not keep the consent from that one.
 void leave_beside(const std::filesystem::path& region, const transport::HostConsent& consent) try {
-  const auto path = transport::consent_path(region);
-  transport::remove_entry(path);
-  transport::create_entry(path, {reinterpret_cast<const char*>(&consent), sizeof consent}, sizeof consent,
-                          0600);
+  const auto path = regions::consent_path(region);
+  regions::remove_entry(path);
+  regions::create_entry(path, {reinterpret_cast<const char*>(&consent), sizeof consent}, sizeof consent,
+                        0600);
 } catch (const std::system_error& error) {
   fmt::print(stderr, "cotime: {}; the consent is in the region alone\n", error.what());
 }
@@ -67,7 +67,7 @@ class Consents {
 };
 
 void Consents::give(const std::filesystem::path& folder, const std::string& name) {
-  auto mapping = transport::map_region<GuestRegion>(existing_region(folder, name), platform::Access::kWrite);
+  auto mapping = regions::map_region<GuestRegion>(existing_region(folder, name), platform::Access::kWrite);
   auto& region = mapping.as<GuestRegion>();
   const std::uint64_t epoch = report_in(region).epoch;
   const monitor::Condition condition = monitor::condition_of(region, false, monitor::reference_now(region));
@@ -95,7 +95,7 @@ json Consents::await() {
       if (region.host_status.consented_timescale == guest.timescale) return false;
       const std::uint64_t epoch = report_in(region).epoch;
       if (epoch == 0) return false;
-      transport::remove_entry(transport::consent_path(guest.mapping.path()));
+      regions::remove_entry(regions::consent_path(guest.mapping.path()));
       results_[guest.name] = {{"started", epoch != guest.epoch}, {"epoch", epoch}};
       return true;
     });
@@ -114,7 +114,7 @@ std::string result_text(const json& result) {
 int start_in_all(const NewEpochArguments& arguments) {
   Consents consents;
   int worst = kExitFine;
-  for (const std::string& name : transport::guest_names(arguments.regions)) {
+  for (const std::string& name : regions::guest_names(arguments.regions)) {
     // One guest that has ruined its own region must not leave the others waiting.
     worst = std::max(worst, exit_code_of("cotime", [&] {
                        consents.give(arguments.regions, name);

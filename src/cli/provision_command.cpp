@@ -9,8 +9,8 @@
 #include "cli/commands.h"
 #include "cli/region_paths.h"
 #include "cli/text.h"
-#include "transport/replacement.h"
-#include "transport/telling.h"
+#include "regions/notify.h"
+#include "regions/replacement.h"
 #include "vm/alias.h"
 #include "vm/definition.h"
 #include "vm/region_files.h"
@@ -41,8 +41,8 @@ std::optional<gid_t> group_named(const std::string& name) {
 // Returns the name by which QEMU opens the file.
 fs::path share(const fs::path& file, std::optional<gid_t> qemu_group) {
   if (qemu_group) vm::grant_group(file, *qemu_group);
-  const auto alias = transport::libvirt_alias(file);
-  if (alias) vm::give_alias(transport::open_entry(file, platform::Access::kWrite), file, *alias);
+  const auto alias = regions::libvirt_alias(file);
+  if (alias) vm::give_alias(regions::open_entry(file, platform::Access::kWrite), file, *alias);
   return alias.value_or(file);
 }
 
@@ -52,8 +52,8 @@ int remove_guest(const ProvisionArguments& arguments, const fs::path& region) {
                                fmt::join(users, ", ")));
   }
   // First, since it may be root's.
-  if (const auto alias = transport::libvirt_alias(region)) vm::clear_alias(*alias);
-  transport::remove_region(region);
+  if (const auto alias = regions::libvirt_alias(region)) vm::clear_alias(*alias);
+  regions::remove_region(region);
   if (arguments.json) {
     print_json({{"removed", arguments.name}});
   } else {
@@ -63,7 +63,7 @@ int remove_guest(const ProvisionArguments& arguments, const fs::path& region) {
 }
 
 void print_devices(const ProvisionArguments& arguments, const fs::path& region, const vm::Devices& devices) {
-  const bool for_libvirt = devices.carrier == transport::Carrier::kIvshmem && devices.region != region;
+  const bool for_libvirt = devices.carrier == regions::Carrier::kIvshmem && devices.region != region;
   if (arguments.json) {
     nlohmann::json result{{"name", arguments.name},
                           {"region", region},
@@ -75,9 +75,8 @@ void print_devices(const ProvisionArguments& arguments, const fs::path& region, 
   fmt::print("{} is ready.{}\n\n", region.string(),
              arguments.group.empty() ? " If QEMU runs as another user, run this again with --group." : "");
   fmt::print("A libvirt VM needs only `cotime attach`, and not this command.\n\n");
-  if (devices.carrier == transport::Carrier::kPmem) {
-    fmt::print("QEMU's -m needs a maxmem that leaves {}M for the device.\n\n",
-               transport::kPmemFileSize >> 20U);
+  if (devices.carrier == regions::Carrier::kPmem) {
+    fmt::print("QEMU's -m needs a maxmem that leaves {}M for the device.\n\n", regions::kPmemFileSize >> 20U);
   } else if (for_libvirt) {
     fmt::print("To plug the devices into one that is running:\n\n{}\n", vm::shmem_xml(devices));
   }
@@ -87,17 +86,17 @@ void print_devices(const ProvisionArguments& arguments, const fs::path& region, 
 int provision(const ProvisionArguments& arguments) {
   const fs::path folder = canonical_folder(arguments.regions);
   if (arguments.remove) return remove_guest(arguments, existing_region(folder, arguments.name));
-  const fs::path region = transport::guest_path(folder, arguments.name);
+  const fs::path region = regions::guest_path(folder, arguments.name);
 
   vm::Devices devices{.carrier = vm::carrier_named(arguments.carrier)};
   const auto group = group_named(arguments.group);
   const auto ring_group = arguments.ring_group.empty() ? group : group_named(arguments.ring_group);
   vm::make_region(region, devices.carrier);
   const int result =
-      transport::void_predecessors(vm::SoughtGuests(folder, arguments.name).sought()).report("cotime");
+      regions::void_predecessors(vm::SoughtGuests(folder, arguments.name).sought()).report("cotime");
   devices.region = share(region, group);
-  if (devices.carrier == transport::Carrier::kIvshmem) {
-    const fs::path ring = transport::ring_path(region.parent_path());
+  if (devices.carrier == regions::Carrier::kIvshmem) {
+    const fs::path ring = regions::ring_path(region.parent_path());
     vm::make_ring(ring);
     devices.ring = share(ring, ring_group);
   }

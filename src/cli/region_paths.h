@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "platform/held_folder.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::cli {
 
@@ -18,7 +18,7 @@ namespace cotime::cli {
 // Throws BadInput unless the guest has one.
 [[nodiscard]] inline std::filesystem::path existing_region(const std::filesystem::path& folder,
                                                            const std::string& guest) {
-  std::filesystem::path region = transport::guest_path(folder, guest);
+  std::filesystem::path region = regions::guest_path(folder, guest);
   if (!exists(symlink_status(region))) throw BadInput(folder.string() + " has no guest named " + guest);
   return region;
 }

@@ -14,8 +14,8 @@
 #include "library/translator.h"
 #include "monitor/describe.h"
 #include "platform/procfs.h"
-#include "transport/ownership.h"
-#include "transport/regions.h"
+#include "regions/ownership.h"
+#include "regions/regions.h"
 
 namespace cotime::cli {
 namespace {
@@ -29,7 +29,7 @@ std::optional<platform::Mapping> try_mapping(const fs::path& path, json& facts) 
   facts["path"] = path.string();
   facts["exists"] = exists(fs::symlink_status(path));
   try {
-    auto mapping = transport::map_region<Region>(path, platform::Access::kRead);
+    auto mapping = regions::map_region<Region>(path, platform::Access::kRead);
     facts["open_to_all"] = (fs::status(path).permissions() & fs::perms::others_write) != fs::perms::none;
     return mapping;
   } catch (const std::system_error& error) {
@@ -66,7 +66,7 @@ void add_host_clock(json& host, const std::vector<monitor::NamedRegion>& regions
 // An agent under this kernel holds a lock on its files, and the kernel knows why it is silent.
 void add_activity(json& guest, const fs::path& locked) try {
   if (guest.at("status") != "stale") return;
-  if (const auto pid = transport::owner_of_entry(locked))
+  if (const auto pid = regions::owner_of_entry(locked))
     guest["activity"] = platform::activity_of(*pid, "cotime-guest");
 } catch (const std::system_error&) {
   return;  // The doctor then names every cause that there could be.
@@ -87,9 +87,9 @@ void defer_to_reading(json& guest) {
 
 json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   VmListing vms(regions);
-  const std::vector<std::string> names = transport::guest_names(regions);
+  const std::vector<std::string> names = regions::guest_names(regions);
   json host{{"side", "host"}, {"regions", regions.string()}, {"guests", json::array()}};
-  static_cast<void>(try_mapping<transport::RingRegion>(transport::ring_path(regions), host["ring"]));
+  static_cast<void>(try_mapping<transport::RingRegion>(regions::ring_path(regions), host["ring"]));
 
   json& guests = host["guests"];
   std::vector<platform::Mapping> mappings;
@@ -97,14 +97,14 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   std::vector<monitor::NamedRegion> mapped;
   for (const std::string& name : names) {
     guests.push_back({{"name", name}, {"status", "unusable"}, {"synced", false}});
-    auto mapping = try_mapping<GuestRegion>(transport::guest_path(regions, name), guests.back()["region"]);
+    auto mapping = try_mapping<GuestRegion>(regions::guest_path(regions, name), guests.back()["region"]);
     if (!mapping) continue;
     mapped.push_back({name, &mapping->as<GuestRegion>()});
     mappings.push_back(std::move(*mapping));
     rows.push_back(guests.size() - 1);
   }
 
-  const std::optional<pid_t> pid = transport::owner_of_entry(transport::daemon_lock_path(regions));
+  const std::optional<pid_t> pid = regions::owner_of_entry(regions::daemon_lock_path(regions));
   const std::vector<bool> served = pid ? monitor::are_served(mapped) : std::vector<bool>(mapped.size());
   const std::vector<monitor::Condition> conditions = heartbeats.conditions(mapped);
   for (std::size_t i = 0; i < mapped.size(); ++i) {

@@ -5,7 +5,7 @@
 
 #include "cli/region_paths.h"
 #include "platform/detached.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 #include "vm/attached_vms.h"
 
 namespace cotime::cli {
@@ -21,7 +21,7 @@ bool same_folder(const fs::path& one, const fs::path& other) {
 }  // namespace
 
 VmListing::VmListing(const fs::path& regions) : regions_(regions) {
-  if (!same_folder(regions, transport::kDefaultRegionFolder) &&
+  if (!same_folder(regions, regions::kDefaultRegionFolder) &&
       ::secure_getenv("LIBVIRT_DEFAULT_URI") == nullptr)
     return;
   vms_ = platform::run_detached([] {

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "transport/prompt_store.h"
+#include "transport/deadline_store.h"
 
 namespace cotime::clock {
 namespace {
 
 using platform::Point;
-using transport::PromptStore;
+using transport::DeadlineStore;
 
 // Each has twice the lead of the last, so that the slowest machine gets through.
 constexpr int kAttempts = 8;
@@ -153,14 +153,14 @@ bool Writer::commit(const Entry& offer) {
 bool Writer::swap_in_time(const Terms& bend) {
   const Nanos allowed = (bend.from - bend.published_at) / 3;  // For the way to the last look, and after it.
   const HostTime start = time_at(bend.next.model, bend.from);
-  const PromptStore attempt(deadline_for(bend, allowed));
+  const DeadlineStore attempt(deadline_for(bend, allowed));
   for (int tries = 0; tries < kAttempts; ++tries) {
-    PromptStore::watch();
+    DeadlineStore::watch();
     const Cover found{load(*shared_.ceiling)};
     step(Step::kCounter, nullptr);
     const Nanos late = shared_.counter.now() - bend.published_at;
     if (!found.is_like(ceiling_) || found.top() > start || late < Nanos::zero() || late > allowed) break;
-    if (PromptStore::commit(*shared_.ceiling, found.word, cover_under(bend, found).word)) return true;
+    if (DeadlineStore::commit(*shared_.ceiling, found.word, cover_under(bend, found).word)) return true;
   }
   return false;
 }

@@ -26,7 +26,7 @@
 #include "platform/stable_counter.h"
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
-#include "transport/replacement.h"
+#include "regions/replacement.h"
 
 namespace cotime::guest {
 namespace {
@@ -202,7 +202,7 @@ class Agent {
     });
     // Whoever still reads by the old region, for want of a new page, must have no bound.
     if (!options_.regions.empty() && link->region_mapping() != before->region_mapping())
-      transport::void_region(before->region());
+      regions::void_region(before->region());
     loop_.set_page_lost(page_trouble_.stands());
   }
 

@@ -10,12 +10,12 @@
 #include "guest/devices.h"
 #include "platform/cpu_history.h"
 #include "platform/held_folder.h"
+#include "platform/instances.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
-#include "platform/namesakes.h"
+#include "regions/notify.h"
+#include "regions/regions.h"
 #include "transport/identity.h"
-#include "transport/regions.h"
-#include "transport/telling.h"
 
 namespace cotime::guest {
 namespace {
@@ -25,12 +25,12 @@ void raise_own_marker(const Options& options) {
   const auto mark = [](transport::GuestRegion& region) { region.host_status.raise_own_marker(); };
   if (options.regions.empty()) {
     const auto device =
-        transport::map_region<transport::GuestRegion>(claim_devices().region, platform::Access::kWrite);
+        regions::map_region<transport::GuestRegion>(claim_devices().region, platform::Access::kWrite);
     return mark(device.as<transport::GuestRegion>());
   }
   // With no agent to lead them on, readers may still be on a file that has been deleted or replaced.
-  const transport::Told told =
-      transport::tell_guests({.folder = options.regions, .guests = std::set{options.name}},
+  const regions::Notified told =
+      regions::notify_guests({.folder = options.regions, .guests = std::set{options.name}},
                              [&](const std::string& /*guest*/, transport::GuestRegion& region) {
                                mark(region);
                                return std::string{};
@@ -53,10 +53,10 @@ std::optional<Options> agent_with(const std::vector<std::filesystem::path>& file
   Options agent{.clock = {}};
   for (std::filesystem::path file : files) {
     if (const std::string name = file.filename();
-        name.starts_with(transport::kGuestPrefix) &&
-        std::filesystem::exists(transport::daemon_lock_path(file.parent_path()))) {
+        name.starts_with(regions::kGuestPrefix) &&
+        std::filesystem::exists(regions::daemon_lock_path(file.parent_path()))) {
       agent.regions = file.parent_path();
-      agent.name = name.substr(transport::kGuestPrefix.size());
+      agent.name = name.substr(regions::kGuestPrefix.size());
     }
     if (file.extension() == ".lock" && std::filesystem::exists(file.replace_extension())) agent.clock = file;
   }
@@ -84,7 +84,7 @@ int for_each_agent(const Options& options, const std::filesystem::path& settings
   int worst = run(options);
   std::set<std::filesystem::path> told;
   if (worst == kExitFine) told.insert(std::filesystem::absolute(options.clock).lexically_normal());
-  for (const auto& files : platform::files_of_namesakes("cotime-guest", settings)) {
+  for (const auto& files : platform::files_of_instances("cotime-guest", settings)) {
     if (const auto agent = agent_with(files); agent && told.insert(agent->clock).second)
       worst = std::max(worst, run(*agent));
   }

@@ -6,7 +6,7 @@
 namespace cotime::guest {
 
 struct DevicePaths {
-  std::filesystem::path ring;     // Empty if there is none. Both can be given to transport::map_region.
+  std::filesystem::path ring;     // Empty if there is none. Both can be given to regions::map_region.
   std::filesystem::path region;   // A /dev/dax device, /dev/cotime-region, or an ivshmem device's memory.
   std::filesystem::path vmclock;  // Empty if there is none.
 };

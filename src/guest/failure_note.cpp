@@ -5,8 +5,8 @@
 
 #include "platform/detached.h"
 #include "platform/held_folder.h"
+#include "regions/entries.h"
 #include "transport/checksummed.h"
-#include "transport/entries.h"
 
 namespace cotime::guest {
 namespace {
@@ -30,7 +30,7 @@ std::filesystem::path note_of(const Options& options) {
 
 bool write_note(const std::filesystem::path& file, const Note& note) try {
   if (note.failures.all == sync::Failures{} && !note.failures.floors_failed) {
-    transport::remove_entry(file);
+    regions::remove_entry(file);
     return true;
   }
   const auto bytes = transport::Snapshot<Note>::of(note);

@@ -1,10 +1,10 @@
 #include "guest/link.h"
 
 #include "base/errors.h"
-#include "transport/allow_list.h"
-#include "transport/ownership.h"
-#include "transport/regions.h"
-#include "transport/regrowth.h"
+#include "regions/allow_list.h"
+#include "regions/ownership.h"
+#include "regions/regions.h"
+#include "regions/repair.h"
 
 namespace cotime::guest {
 
@@ -22,20 +22,20 @@ Link Link::of_devices(const DevicePaths& devices) {
   std::optional<Mapping> ring;
   if (!devices.ring.empty()) ring.emplace(devices.ring, Access::kWrite, sizeof(RingRegion));
   Link link(std::move(ring), {devices.region, Access::kWrite, sizeof(GuestRegion)});
-  transport::check_header<GuestRegion>(link.region().header, devices.region);
+  regions::check_header<GuestRegion>(link.region().header, devices.region);
   link.of_devices_ = true;
   return link;
 }
 
 Link Link::in_folder(const std::filesystem::path& folder, const std::string& name, const Link* before) {
-  const auto ring = transport::ring_path(folder);
-  const auto region = transport::guest_path(folder, name);
-  transport::AllowList allow_list(folder);
+  const auto ring = regions::ring_path(folder);
+  const auto region = regions::guest_path(folder, name);
+  regions::AllowList allow_list(folder);
   allow_list.create<RingRegion>(ring);
-  if (transport::region_offset(region) != 0) throw BadInput(region.string() + " is a VM's pmem device");
+  if (regions::region_offset(region) != 0) throw BadInput(region.string() + " is a VM's pmem device");
   allow_list.create<GuestRegion>(region);
-  Link link(transport::map_unchecked<RingRegion>(ring, Access::kWrite),
-            transport::map_unchecked<GuestRegion>(region, Access::kWrite));
+  Link link(regions::map_unchecked<RingRegion>(ring, Access::kWrite),
+            regions::map_unchecked<GuestRegion>(region, Access::kWrite));
   allow_list.accept<GuestRegion>(*link.region_);
   allow_list.accept<RingRegion>(*link.ring_);
 
@@ -43,9 +43,9 @@ Link Link::in_folder(const std::filesystem::path& folder, const std::string& nam
     link.region_ = before->region_;
     link.lock_ = before->lock_;
   } else {
-    link.lock_ = std::make_shared<const platform::Descriptor>(transport::own_entry(region, "cotime-guest"));
+    link.lock_ = std::make_shared<const platform::Descriptor>(regions::own_entry(region, "cotime-guest"));
     if (before != nullptr)
-      transport::inherit_reference(link.region().host_status, before->region().host_status, folder);
+      regions::inherit_reference(link.region().host_status, before->region().host_status, folder);
   }
   return link;
 }

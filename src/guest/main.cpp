@@ -9,8 +9,8 @@
 #include "platform/program.h"
 #include "platform/socket_address.h"
 #include "platform/supervisor.h"
-#include "transport/entries.h"
-#include "transport/regions.h"
+#include "regions/entries.h"
+#include "regions/regions.h"
 
 namespace cotime::guest {
 namespace {
@@ -113,7 +113,7 @@ bool states_envelope(const config::Origins& origins) {
 // looked at, since time is kept whatever its disk does.
 void check(const config::Origins& origins, const Options& options) {
   if (!options.name.empty()) {
-    origins.check("name", [&] { static_cast<void>(transport::guest_path(options.regions, options.name)); });
+    origins.check("name", [&] { static_cast<void>(regions::guest_path(options.regions, options.name)); });
     origins.check("regions", [&] { config::require_folder(options.regions); });
   }
   origins.check("clock", [&] {
@@ -143,7 +143,7 @@ int run(int argc, const char* const* argv) {
   if (!sleep_hook.empty() || checks_vcpus) {
     const int code = for_each_agent(options, origins->main_file, [&](const Options& agent) {
       if (sleep_hook == "pre") before_suspend(agent);
-      if (sleep_hook == "post") transport::remove_entry(suspend_notice(agent));
+      if (sleep_hook == "post") regions::remove_entry(suspend_notice(agent));
       if (checks_vcpus) check_vcpus(agent);
     });
     return std::max(code, origins->report_faults("cotime-guest"));

@@ -7,7 +7,7 @@
 #include "monitor/describe.h"
 #include "monitor/heartbeat.h"
 #include "monitor/shortfalls.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::guest {
 namespace {
@@ -18,7 +18,7 @@ using transport::GuestRegion;
 json describe_region(const platform::Mapping& mapping) {
   json region{{"path", mapping.path().string()}};
   try {
-    transport::check_header<GuestRegion>(mapping.as<GuestRegion>().header, mapping.path());
+    regions::check_header<GuestRegion>(mapping.as<GuestRegion>().header, mapping.path());
     if (mapping.replaced()) region["problem"] = mapping.path().string() + " was removed or replaced";
   } catch (const BadInput& error) {
     region["problem"] = error.what();

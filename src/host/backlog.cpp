@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::host {
 namespace {
@@ -24,7 +24,7 @@ Backlog::Backlog(const std::filesystem::path& regions) : file_(regions / "unlogg
     std::istringstream(file_.read(transport::kMaxGuests * kMostIncidents * kMostBytesForAnIncident).text) >>
         left;
     for (const auto& [guest, lines] : left.items()) {
-      if (!transport::is_guest_name(guest)) continue;
+      if (!regions::is_guest_name(guest)) continue;
       for (const json& line : lines) {
         if (const auto incident = monitor::incident_in(line)) add(guest, {*incident});
       }

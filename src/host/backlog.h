@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "host/kept_text.h"
+#include "host/state_file.h"
 #include "monitor/incident.h"
 
 namespace cotime::host {
@@ -33,7 +33,7 @@ class Backlog {
   void keep();
 
  private:
-  KeptText file_;
+  StateFile file_;
   Guests guests_;
   bool changed_ = false;
 };

@@ -11,12 +11,12 @@
 #include "host/head_start.h"
 #include "host/lookout.h"
 #include "host/metrics.h"
+#include "host/orphans.h"
 #include "host/region_folder.h"
 #include "host/responders.h"
 #include "host/roll_call.h"
 #include "host/service.h"
 #include "host/sleep_hook.h"
-#include "host/strays.h"
 #include "monitor/shortfalls.h"
 #include "monitor/trouble.h"
 #include "platform/lost_pages.h"
@@ -25,9 +25,9 @@
 #include "platform/stable_counter.h"
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
+#include "regions/ownership.h"
 #include "rounds/timetable.h"
 #include "transport/identity.h"
-#include "transport/ownership.h"
 
 namespace cotime::host {
 namespace {
@@ -48,13 +48,13 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
 
 // Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
 void announce(const PortTable& port_table, records::HostInfo info, std::uint64_t admitted_after = 0) {
-  transport::restore_header<transport::RingRegion>(port_table.ring->as<transport::RingRegion>().header);
+  regions::restore_header<transport::RingRegion>(port_table.ring->as<transport::RingRegion>().header);
   info.least_period = rounds::least_period(port_table.members.size());
   for (const Member& member : port_table.admitted_after(admitted_after)) {
     info.guest_id = member.guest_id;
     info.port = member.port;
     info.phase = rounds::phase_of(member.port);
-    transport::restore_header<transport::GuestRegion>(member.region().header);
+    regions::restore_header<transport::GuestRegion>(member.region().header);
     member.region().reserved.store(0, std::memory_order_relaxed);
     // Its bound was proved under the old limit, and it may have no agent to withdraw that.
     if (const auto before = member.region().host.read();
@@ -96,7 +96,7 @@ bool follow_folder(RegionFolder& folder, Responders& responders, monitor::Troubl
 
 // If the lock is deleted while this daemon is held up, another can start.
 void require_no_rival(const std::filesystem::path& regions) {
-  if (const auto owner = transport::daemon_of(regions); owner && *owner != ::getpid())
+  if (const auto owner = regions::daemon_of(regions); owner && *owner != ::getpid())
     throw std::runtime_error(fmt::format("another cotime-host, pid {}, owns {}", *owner, regions.string()));
 }
 
@@ -137,12 +137,12 @@ void run_daemon(const Options& options) {
   Responders responders(options, head_start.granted(), reference, folder.port_table(), faults);
   head_start.end();
 
-  Strays strays(options.regions);
-  strays.follow(views_of(folder.port_table()), folder.refused());
+  Orphans orphans(options.regions);
+  orphans.follow(views_of(folder.port_table()), folder.refused());
   const ServiceContext context{
       .options = options,
       .guests = [&] { return views_of(*responders.port_table()); },
-      .monitored = [&] { return strays.added_to(views_of(*responders.port_table())); },
+      .monitored = [&] { return orphans.added_to(views_of(*responders.port_table())); },
       .report = [&] { return responders.report(); },
       .translation = [&] { return responders.system_clock().translation(); }};
   const auto services = start_services(context);
@@ -160,7 +160,7 @@ void run_daemon(const Options& options) {
       for (const auto& service : services) service->guests_changed();
     }
     if (folder_trouble.stands()) require_no_rival(options.regions);
-    strays.follow(views_of(*responders.port_table()), folder.refused());
+    orphans.follow(views_of(*responders.port_table()), folder.refused());
     // A tick visits every region, which a guest that comes or goes need not wait for, nor cause.
     if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !lookout.stirred()) {
       lookout.welcome(responders.port_table()->admitted_after(admissions));

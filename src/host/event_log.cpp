@@ -18,7 +18,7 @@
 #include "monitor/incident_watch.h"
 #include "platform/detached.h"
 #include "platform/held_folder.h"
-#include "transport/entries.h"
+#include "regions/entries.h"
 
 namespace cotime::host {
 namespace {
@@ -69,7 +69,7 @@ Resumed resume_watches(const fs::path& logs, const std::vector<std::string>& new
   std::map<std::string, std::vector<monitor::Incident>> logged;
   for (const std::string& guest : newcomers) logged.try_emplace(guest);
   try {
-    transport::create_folder(logs);
+    regions::create_folder(logs);
     forget_oldest_departed(logs, present);
     if (first) {
       for (const std::string& guest : monitor::logged_guests(logs)) logged.try_emplace(guest);

@@ -5,7 +5,7 @@
 
 #include "host/sleep_hook.h"
 #include "records/marking.h"
-#include "transport/folder_lock.h"
+#include "regions/folder_lock.h"
 #include "transport/marking.h"
 
 namespace cotime::host {
@@ -71,7 +71,7 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   info.account =
       accountant_.note(timescale_.id(), {counter_.now(), reference_.now(), counter_.now()}, counters_moved);
   serves_vms_ = false;
-  std::optional<transport::FolderLock> turn;
+  std::optional<regions::FolderLock> turn;
   if (news.cpu_started) turn.emplace(suspend_notice_.parent_path(), kMarkingPatience);
   for (const Member& member : port_table.members) {
     tell(member);

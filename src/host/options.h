@@ -5,25 +5,25 @@
 #include <string>
 
 #include "base/default_paths.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::host {
 
 enum class Mode : bool { kPoll, kWindows };
 
 struct Options {
-  std::filesystem::path regions{transport::kDefaultRegionFolder};  // --regions
-  std::filesystem::path state = kDefaultHostState;                 // --state
-  std::string identity;                                            // --identity: by default the machine id.
-  std::string metrics = "127.0.0.1:9788";  // --metrics: an address and port, or "off".
-  Mode mode = Mode::kWindows;              // --mode poll|windows
-  int cpu = -1;                            // --cpu: one responder, pinned there.
-  int rescue_priority = 98;                // --rescue-priority
-  std::string reference = "raw";           // --reference raw|monotonic|tai|/dev/ptpN
-  double steering_limit_ppm = 0;           // --steering-limit-ppm
-  std::filesystem::path counter;           // --counter
-  std::string fault_module;                // --fault-module
-  std::string fault_argument;              // --fault-argument
+  std::filesystem::path regions{regions::kDefaultRegionFolder};  // --regions
+  std::filesystem::path state = kDefaultHostState;               // --state
+  std::string identity;                                          // --identity: by default the machine id.
+  std::string metrics = "127.0.0.1:9788";                        // --metrics: an address and port, or "off".
+  Mode mode = Mode::kWindows;                                    // --mode poll|windows
+  int cpu = -1;                                                  // --cpu: one responder, pinned there.
+  int rescue_priority = 98;                                      // --rescue-priority
+  std::string reference = "raw";                                 // --reference raw|monotonic|tai|/dev/ptpN
+  double steering_limit_ppm = 0;                                 // --steering-limit-ppm
+  std::filesystem::path counter;                                 // --counter
+  std::string fault_module;                                      // --fault-module
+  std::string fault_argument;                                    // --fault-argument
 };
 
 }  // namespace cotime::host

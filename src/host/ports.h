@@ -16,7 +16,7 @@
 #include "base/time.h"
 #include "host/cadence.h"
 #include "host/port_table.h"
-#include "host/taken.h"
+#include "host/request_claims.h"
 #include "rounds/burst.h"
 #include "rounds/glances.h"
 
@@ -64,7 +64,7 @@ class RoundCredit {
 
 struct Port {
   transport::GuestRegion* region = nullptr;  // Null while the port is free.
-  Taken::Guest* taken = nullptr;
+  RequestClaims::Guest* taken = nullptr;
   std::uint64_t guest_id = 0;
   std::uint64_t serial = 0;
   std::uint16_t number = 0;
@@ -82,7 +82,7 @@ struct Port {
 
 class Ports {
  public:
-  explicit Ports(Taken& taken) : taken_(taken) {
+  explicit Ports(RequestClaims& taken) : taken_(taken) {
     members_.reserve(kMaxGuests);
     expected_.reserve(kMaxGuests);
     appointments_.reserve(kMaxGuests);
@@ -160,7 +160,7 @@ class Ports {
  private:
   static constexpr std::size_t kMostWatched = 32;
 
-  Taken& taken_;
+  RequestClaims& taken_;
   std::vector<Port> ports_{kMaxGuests + 1};  // By number.
   std::vector<Port*> members_;
   std::vector<Port*> expected_;

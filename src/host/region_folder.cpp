@@ -12,18 +12,18 @@
 #include "base/errors.h"
 #include "platform/file_facts.h"
 #include "platform/lost_pages.h"
+#include "regions/ownership.h"
+#include "regions/regions.h"
+#include "regions/repair.h"
+#include "regions/replacement.h"
 #include "transport/identity.h"
-#include "transport/ownership.h"
-#include "transport/regions.h"
-#include "transport/regrowth.h"
-#include "transport/replacement.h"
 
 namespace cotime::host {
 namespace {
 
 using platform::Access;
 using platform::Mapping;
-using transport::AllowList;
+using regions::AllowList;
 using transport::GuestRegion;
 using transport::RingRegion;
 
@@ -38,11 +38,11 @@ RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& 
 
 void RegionFolder::own() {
   auto allow_list = std::make_unique<AllowList>(folder_);
-  const auto path = transport::daemon_lock_path(folder_);
+  const auto path = regions::daemon_lock_path(folder_);
   // The file is the same one if it was only cut short.
   if (notes_.get() < 0 || platform::id_of(platform::facts_of(notes_)) != platform::id_of(path)) {
-    lock_ = transport::own_entry(path, "cotime-host");
-    notes_ = transport::open_entry(path, Access::kWrite);
+    lock_ = regions::own_entry(path, "cotime-host");
+    notes_ = regions::open_entry(path, Access::kWrite);
   }
   allow_list_ = std::move(allow_list);
   const auto enter = [this](const auto& file) {
@@ -62,9 +62,9 @@ void RegionFolder::watch() {
 }
 
 void RegionFolder::open_ring() {
-  const auto path = transport::ring_path(folder_);
+  const auto path = regions::ring_path(folder_);
   allow_list_->create<RingRegion>(path);
-  auto ring = std::make_shared<const Mapping>(transport::map_unchecked<RingRegion>(path, Access::kWrite));
+  auto ring = std::make_shared<const Mapping>(regions::map_unchecked<RingRegion>(path, Access::kWrite));
   allow_list_->accept<RingRegion>(*ring);
   if (port_table_.ring) allow_list_->forget(*port_table_.ring);
   port_table_.ring = std::move(ring);
@@ -96,12 +96,12 @@ RegionFolder::Changes RegionFolder::drain_changes() const {
       at += sizeof *event + event->len;
       // One with no name is about the folder itself, or says that events were lost.
       changes.everything |= entry.empty();
-      if (!entry.starts_with(transport::kGuestPrefix)) {
+      if (!entry.starts_with(regions::kGuestPrefix)) {
         changes.others |= !entry.starts_with('#');  // The kernel's name for a draft that has none yet.
         continue;
       }
-      const std::string_view guest = entry.substr(transport::kGuestPrefix.size());
-      if (transport::is_guest_name(guest)) changes.guests.emplace(guest);
+      const std::string_view guest = entry.substr(regions::kGuestPrefix.size());
+      if (regions::is_guest_name(guest)) changes.guests.emplace(guest);
     }
   }
   return changes;
@@ -130,11 +130,11 @@ bool RegionFolder::refresh() {
 
   std::set<std::string> newcomers = std::move(changes.guests);
   if (changes.everything) {
-    const auto listed = transport::guest_names(folder_);
+    const auto listed = regions::guest_names(folder_);
     newcomers = {listed.begin(), listed.end()};
   } else {
     std::erase_if(newcomers, [this](const std::string& name) {
-      return !exists(std::filesystem::symlink_status(transport::guest_path(folder_, name)));
+      return !exists(std::filesystem::symlink_status(regions::guest_path(folder_, name)));
     });
   }
   std::erase_if(refusals_, [&](const auto& refusal) { return !newcomers.contains(refusal.first); });
@@ -145,7 +145,7 @@ bool RegionFolder::refresh() {
 }
 
 void RegionFolder::note_reference(std::uint64_t timescale, std::int64_t reference) const {
-  transport::note_reference(notes_, timescale, reference);
+  regions::note_reference(notes_, timescale, reference);
 }
 
 std::set<std::string> RegionFolder::refused() const {
@@ -156,7 +156,7 @@ std::set<std::string> RegionFolder::refused() const {
 
 bool RegionFolder::has_left(const Member& member) {
   if (!member.mapping->replaced()) return false;
-  transport::void_region(member.region());
+  regions::void_region(member.region());
   allow_list_->forget(*member.mapping);
   spdlog::info("guest {} left", member.name);
   return true;
@@ -170,13 +170,13 @@ bool RegionFolder::try_to_admit(const std::string& name) {
 }
 
 void RegionFolder::admit(const std::string& name) {
-  const auto path = transport::guest_path(folder_, name);
-  Member member{.name = name,
-                .guest_id = transport::identity_of(name),
-                .port = free_port(),
-                .serial = ++admissions_,
-                .mapping = std::make_shared<const Mapping>(
-                    transport::map_unchecked<GuestRegion>(path, Access::kWrite))};
+  const auto path = regions::guest_path(folder_, name);
+  Member member{
+      .name = name,
+      .guest_id = transport::identity_of(name),
+      .port = free_port(),
+      .serial = ++admissions_,
+      .mapping = std::make_shared<const Mapping>(regions::map_unchecked<GuestRegion>(path, Access::kWrite))};
   allow_list_->accept<GuestRegion>(*member.mapping);
   faults_.assigned(member.port, name);
   spdlog::info("guest {} joined on port {}", name, member.port);

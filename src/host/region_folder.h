@@ -13,7 +13,7 @@
 #include "monitor/trouble.h"
 #include "platform/descriptor.h"
 #include "platform/fault_points.h"
-#include "transport/allow_list.h"
+#include "regions/allow_list.h"
 
 namespace cotime::host {
 
@@ -66,7 +66,7 @@ class RegionFolder {
   monitor::Trouble watch_refusal_;
   platform::Descriptor lock_;
   platform::Descriptor notes_;
-  std::unique_ptr<transport::AllowList> allow_list_;
+  std::unique_ptr<regions::AllowList> allow_list_;
   PortTable port_table_;
   std::uint64_t admissions_ = 0;
   std::map<std::string, monitor::Trouble> refusals_;  // By guest; each is logged once, and tried again.

@@ -31,7 +31,7 @@ struct Crew {
   SystemClockWatch system_clock;
   Loan loan;
   ReferenceStanding standing;
-  Taken taken;
+  RequestClaims taken;
   std::array<Post, kResponders> posts;
   std::atomic<HostTime> published;  // The end of the last tick in which the time was.
   std::atomic<bool> sweep_owed;     // Of every lane, once in each tick.

@@ -4,7 +4,7 @@
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
 
-#include "host/taken.h"
+#include "host/request_claims.h"
 #include "platform/fault_points.h"
 #include "transport/layout.h"
 
@@ -17,7 +17,7 @@ class RingWatcher {
   // The port of a message that is not a time request. No guest has it.
   static constexpr std::uint16_t kTrafficPort = 0;
 
-  explicit RingWatcher(Taken& taken) : taken_(taken) {}
+  explicit RingWatcher(RequestClaims& taken) : taken_(taken) {}
 
   // What was sent before the daemon came has no known arrival, and its sender has given up.
   void attach(transport::RingRegion& ring) {
@@ -76,7 +76,7 @@ class RingWatcher {
   static constexpr std::size_t kCapacity = 1024;
   static constexpr std::size_t kTrafficLimit = 768;
 
-  Taken& taken_;
+  RequestClaims& taken_;
   transport::RingRegion* ring_ = nullptr;
   std::size_t requests_ = 0;  // In the queue.
   boost::circular_buffer<platform::Parcel> queue_{kCapacity};

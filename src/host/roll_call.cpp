@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::host {
 namespace {
@@ -36,7 +36,7 @@ RollCall::Guests RollCall::recall() const try {
   Guests guests;
   for (const auto& [name, next] :
        json::parse(text).get<std::map<std::string, std::array<std::uint64_t, 2>>>()) {
-    if (transport::is_guest_name(name)) guests[name] = {{next[0], true, next[1]}, utc};
+    if (regions::is_guest_name(name)) guests[name] = {{next[0], true, next[1]}, utc};
   }
   return guests;
 } catch (const std::exception&) {

@@ -9,7 +9,7 @@
 #include <map>
 #include <string>
 
-#include "host/kept_text.h"
+#include "host/state_file.h"
 #include "monitor/incident_watch.h"
 
 namespace cotime::host {
@@ -32,7 +32,7 @@ class RollCall {
   void write(const Guests& guests, Nanos utc, std::uint64_t keeper);
 
   std::filesystem::path regions_;
-  KeptText file_;
+  StateFile file_;
 };
 
 }  // namespace cotime::host

@@ -19,7 +19,7 @@ namespace cotime::host {
 class Server {
  public:
   Server(const Reference& reference, const ReferenceStanding& standing, platform::FaultPoints& faults,
-         Taken& taken, std::size_t responder)
+         RequestClaims& taken, std::size_t responder)
       : reference_(reference),
         standing_(standing),
         faults_(faults),

@@ -5,22 +5,22 @@
 
 #include "base/errors.h"
 #include "platform/held_folder.h"
+#include "platform/instances.h"
 #include "platform/lost_pages.h"
 #include "platform/machine_watch.h"
-#include "platform/namesakes.h"
-#include "transport/regions.h"
-#include "transport/regrowth.h"
-#include "transport/telling.h"
+#include "regions/notify.h"
+#include "regions/regions.h"
+#include "regions/repair.h"
 #include "vm/marked_region.h"
 #include "vm/sought_guests.h"
 
 namespace cotime::host {
 namespace {
 
-int tell_all(const std::filesystem::path& regions, const transport::Tell& tell) {
+int tell_all(const std::filesystem::path& regions, const regions::Notify& tell) {
   platform::survive_lost_pages();
   const vm::SoughtGuests all(platform::honest_path(regions), std::nullopt);
-  return transport::tell_guests(all.sought(), tell).report("cotime-host");
+  return regions::notify_guests(all.sought(), tell).report("cotime-host");
 }
 
 }  // namespace
@@ -47,8 +47,8 @@ int run_sleep_hook(bool before, const std::filesystem::path& regions, const std:
   };
   const auto tell = [&](const std::filesystem::path& folder) {
     attempt([&] {
-      transport::require_honest_path(folder);
-      if (!before) transport::remove_entry(suspend_notice(folder));
+      regions::require_honest_path(folder);
+      if (!before) regions::remove_entry(suspend_notice(folder));
       if (before && std::filesystem::is_directory(folder))
         platform::in_held_folder(suspend_notice(folder), platform::announce_suspend);
       return kExitFine;
@@ -56,11 +56,10 @@ int run_sleep_hook(bool before, const std::filesystem::path& regions, const std:
     if (before) attempt([&] { return hold_alarms(folder); });
   };
   tell(regions);
-  std::set told{transport::daemon_lock_path(std::filesystem::absolute(regions)).lexically_normal()};
-  for (const auto& files :
-       platform::files_of_namesakes("cotime-host", settings, transport::packaged_user())) {
+  std::set told{regions::daemon_lock_path(std::filesystem::absolute(regions)).lexically_normal()};
+  for (const auto& files : platform::files_of_instances("cotime-host", settings, regions::packaged_user())) {
     for (const std::filesystem::path& file : files) {
-      if (file == transport::daemon_lock_path(file.parent_path()) && told.insert(file).second)
+      if (file == regions::daemon_lock_path(file.parent_path()) && told.insert(file).second)
         tell(file.parent_path());
     }
   }

@@ -11,8 +11,8 @@
 #include "base/random.h"
 #include "platform/detached.h"
 #include "platform/machine.h"
+#include "regions/entries.h"
 #include "store/database.h"
-#include "transport/entries.h"
 #include "transport/identity.h"
 
 namespace cotime::host {
@@ -40,7 +40,7 @@ std::uint64_t boot_of(std::uint64_t host_id) {
 }
 
 platform::Mapping map_in(const fs::path& folder, Access access) {
-  return {transport::open_entry(folder / kFile, access), folder / kFile, access, sizeof(TimescaleFile)};
+  return {regions::open_entry(folder / kFile, access), folder / kFile, access, sizeof(TimescaleFile)};
 }
 
 std::optional<TimescaleRecord> read_from(const fs::path& folder) try {
@@ -56,8 +56,8 @@ std::optional<TimescaleRecord> read_from_disk(const fs::path& folder) {
 }
 
 platform::Mapping create_in(const fs::path& folder) {
-  transport::remove_entry(folder / kFile);
-  transport::create_entry(folder / kFile, {}, sizeof(TimescaleFile), 0644);
+  regions::remove_entry(folder / kFile);
+  regions::create_entry(folder / kFile, {}, sizeof(TimescaleFile), 0644);
   return map_in(folder, Access::kWrite);
 }
 

@@ -14,8 +14,8 @@
 #include "monitor/event_files.h"
 #include "platform/file_facts.h"
 #include "platform/held_folder.h"
-#include "transport/entries.h"
-#include "transport/regions.h"
+#include "regions/entries.h"
+#include "regions/regions.h"
 
 namespace cotime::monitor {
 namespace {
@@ -144,7 +144,7 @@ std::vector<std::string> covered_guests(const fs::path& log) {
   for (const auto& entry : fs::directory_iterator(log)) {
     const std::string name = entry.path().filename();
     if (name == kRecord) guests.emplace_back();
-    if (name.starts_with(kNamedRecord) && transport::is_guest_name(name.substr(kNamedRecord.size())))
+    if (name.starts_with(kNamedRecord) && regions::is_guest_name(name.substr(kNamedRecord.size())))
       guests.push_back(name.substr(kNamedRecord.size()));
   }
   std::ranges::sort(guests);
@@ -152,7 +152,7 @@ std::vector<std::string> covered_guests(const fs::path& log) {
 }
 
 void record_stretches(const fs::path& file, const std::vector<Stretch>& stretches) {
-  transport::create_folder(file.parent_path());
+  regions::create_folder(file.parent_path());
   platform::in_held_folder(file, [&](const fs::path& held) {
     for (const Stretch& stretch : stretches) record(held, stretch);
   });

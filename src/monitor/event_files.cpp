@@ -13,7 +13,7 @@
 #include "base/errors.h"
 #include "platform/file_facts.h"
 #include "platform/held_folder.h"
-#include "transport/entries.h"
+#include "regions/entries.h"
 
 namespace cotime::monitor {
 namespace {
@@ -113,7 +113,7 @@ std::vector<std::string> lines_of(const std::string& path) {
 void append_events(const std::filesystem::path& folder, const std::vector<std::string>& lines,
                    std::size_t most_bytes) {
   // Opened afresh each time, so that the log comes back by itself on a disk that was wiped or replaced.
-  transport::create_folder(folder);
+  regions::create_folder(folder);
   platform::in_held_folder(file_of(folder, 0), [&](const fs::path& held) {
     append_to(held, lines, most_bytes / (kOlderFiles + 1));
   });

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/kernel_clocks.h"
-#include "transport/entries.h"
+#include "regions/entries.h"
 
 namespace cotime::monitor {
 namespace {
@@ -84,8 +84,8 @@ std::vector<bool> are_served(const std::vector<NamedRegion>& regions, const Wait
 }
 
 void note_all_refused(const std::filesystem::path& regions) try {
-  transport::create_entry(regions / kAllRefused, {}, 0, S_IRUSR | S_IWUSR);
-  ::futimens(transport::open_entry(regions / kAllRefused, platform::Access::kWrite).get(), nullptr);
+  regions::create_entry(regions / kAllRefused, {}, 0, S_IRUSR | S_IWUSR);
+  ::futimens(regions::open_entry(regions / kAllRefused, platform::Access::kWrite).get(), nullptr);
 } catch (const std::runtime_error&) {
   return;
 }

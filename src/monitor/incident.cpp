@@ -5,7 +5,7 @@
 #include <set>
 
 #include "monitor/event_files.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::monitor {
 namespace {
@@ -92,7 +92,7 @@ std::vector<std::string> logged_guests(const std::filesystem::path& logs) {
   if (!std::filesystem::exists(logs)) return guests;
   for (const auto& entry : std::filesystem::directory_iterator(logs)) {
     const std::string name = entry.path().filename();
-    if (name.starts_with(kPrefix) && transport::is_guest_name(name.substr(kPrefix.size())))
+    if (name.starts_with(kPrefix) && regions::is_guest_name(name.substr(kPrefix.size())))
       guests.push_back(name.substr(kPrefix.size()));
   }
   std::ranges::sort(guests);

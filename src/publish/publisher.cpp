@@ -2,7 +2,7 @@
 
 #include "base/random.h"
 #include "clock/epoch.h"
-#include "transport/prompt_store.h"
+#include "transport/deadline_store.h"
 
 namespace cotime::clock {
 namespace {
@@ -14,7 +14,7 @@ std::uint64_t epoch_of(const Entry& entry) { return entry.terms.is_set() ? entry
 Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
     : faults_(faults), owner_(page, sources) {
   // So that a missing guard is known before it is needed.
-  static_cast<void>(transport::PromptStore(transport::kMostAllowed));
+  static_cast<void>(transport::DeadlineStore(transport::kMostAllowed));
   PageOwner::Found found = owner_.find();
   if (found.files) {
     // Nothing more may be published on a page whose readers miss the markers.

@@ -1,1 +1,1 @@
-cotime_library(qualify cotime::cotime cotime_platform cotime_transport fmt::fmt nlohmann_json::nlohmann_json Threads::Threads)
+cotime_library(qualify cotime::cotime cotime_platform cotime_regions fmt::fmt nlohmann_json::nlohmann_json Threads::Threads)

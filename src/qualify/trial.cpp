@@ -12,7 +12,7 @@
 #include "base/errors.h"
 #include "platform/descriptor.h"
 #include "platform/procfs.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::qualify {
 namespace {
@@ -75,7 +75,7 @@ Trial::~Trial() {
   fs::remove_all(folder_, ignored);
 }
 
-fs::path Trial::region() const { return transport::guest_path(folder_ / "regions", kGuest); }
+fs::path Trial::region() const { return regions::guest_path(folder_ / "regions", kGuest); }
 
 std::string Trial::failure() const {
   for (const Child& child : children_) {

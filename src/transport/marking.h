@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "records/marking.h"
-#include "transport/prompt_store.h"
+#include "transport/deadline_store.h"
 
 namespace cotime::transport {
 
@@ -27,13 +27,14 @@ Raised raise_marker(records::HostStatus& host_status, Date date) {
   constexpr int kAttempts = 100;
   for (int attempts = 0; attempts < kAttempts; ++attempts) {
     const Nanos deadline = read_clock(CLOCK_MONOTONIC) + kDateKeepsFor;
-    const PromptStore attempt(kDateKeepsFor);
+    const DeadlineStore attempt(kDateKeepsFor);
     records::Dated given;
     const std::uint64_t marker = host_status.begin_marker([&] { return given = date(); });
-    for (PromptStore::watch(); read_clock(CLOCK_MONOTONIC) < deadline; PromptStore::watch()) {
+    for (DeadlineStore::watch(); read_clock(CLOCK_MONOTONIC) < deadline; DeadlineStore::watch()) {
       const records::Signal signal = host_status.signal();
       if (signal.marker() != marker) break;  // Our date may have been stored over the later marker's.
-      if (PromptStore::commit(host_status.signal_word, signal.word, signal.word & ~records::Signal::kMarking))
+      if (DeadlineStore::commit(host_status.signal_word, signal.word,
+                                signal.word & ~records::Signal::kMarking))
         return {host_status.marker.fetch_add(1) + 1, given.timescale != 0};
     }
   }

@@ -6,8 +6,8 @@
 
 #include "platform/machine.h"
 #include "platform/scheduling.h"
-#include "transport/entries.h"
-#include "transport/folder_lock.h"
+#include "regions/entries.h"
+#include "regions/folder_lock.h"
 #include "vm/alias.h"
 #include "vm/launch_record.h"
 
@@ -21,7 +21,7 @@ fs::path lock_path(const Places& places, const fs::path& alias) {
 }
 
 bool try_lock(const Places& places, const fs::path& lock, const std::string& uuid, std::int64_t daemon) {
-  const transport::FolderLock turn(places.running());
+  const regions::FolderLock turn(places.running());
   if (turn.timed_out()) return false;
   std::string holder;
   std::string starter;
@@ -33,7 +33,7 @@ bool try_lock(const Places& places, const fs::path& lock, const std::string& uui
 }  // namespace
 
 void lock_alias(const Places& places, const fs::path& alias, const std::string& uuid, std::int64_t daemon) {
-  transport::create_folder(places.running());
+  regions::create_folder(places.running());
   while (!try_lock(places, lock_path(places, alias), uuid, daemon))
     platform::sleep_for(std::chrono::milliseconds{20});
 }

@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "platform/descriptor.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 #include "vm/definition.h"
 #include "vm/launch_record.h"
 #include "vm/machine_fit.h"
@@ -38,10 +38,10 @@ LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const P
 nlohmann::json agent_seen(const LaunchRecord& launch) try {
   using transport::GuestRegion;
   if (launch.guest.empty()) return nullptr;
-  const auto file = transport::open_entry(launch.region, platform::Access::kRead);
+  const auto file = regions::open_entry(launch.region, platform::Access::kRead);
   std::array<char, sizeof(GuestRegion::report)> report{};
   const auto place =
-      static_cast<off_t>(transport::region_offset(launch.region) + offsetof(GuestRegion, report));
+      static_cast<off_t>(regions::region_offset(launch.region) + offsetof(GuestRegion, report));
   if (::pread(file.get(), report.data(), report.size(), place) != std::ssize(report)) return nullptr;
   return report != decltype(report){};
 } catch (const std::runtime_error&) {

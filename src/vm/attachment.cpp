@@ -15,7 +15,7 @@
 namespace cotime::vm {
 namespace {
 
-using transport::Carrier;
+using regions::Carrier;
 
 // The metadata lists each addition by one of these XPaths, as `added`.
 constexpr const char* kFeature = "cpu/feature[@name='invtsc']";
@@ -195,8 +195,8 @@ void remove_containers(Definition& definition, const Notes& notes) {
 }  // namespace
 
 void attach(Definition& definition, const Attachment& attachment) {
-  const auto region = libvirt_alias(transport::guest_path(attachment.regions, definition.uuid_or_stand_in()));
-  const auto ring = libvirt_alias(transport::ring_path(attachment.regions));
+  const auto region = libvirt_alias(regions::guest_path(attachment.regions, definition.uuid_or_stand_in()));
+  const auto ring = libvirt_alias(regions::ring_path(attachment.regions));
   if (!region || !ring) {
     throw BadInput("libvirt can use regions only from a plainly named folder directly in /dev/shm");
   }

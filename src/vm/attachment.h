@@ -11,7 +11,7 @@
 namespace cotime::vm {
 
 struct Attachment {
-  transport::Carrier carrier = transport::Carrier::kPmem;
+  regions::Carrier carrier = regions::Carrier::kPmem;
   std::filesystem::path regions;
   bool may_change_epoch = false;
   std::int64_t tsc_hz = 0;  // For a KVM guest that does not fix its own; 0 if it is unknown.

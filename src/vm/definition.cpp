@@ -16,7 +16,7 @@ namespace cotime::vm {
 namespace {
 
 namespace fs = std::filesystem;
-using transport::Carrier;
+using regions::Carrier;
 
 fs::path file_of(pugi::xml_node shmem) {
   return shmem.empty() ? fs::path{} : fs::path{"/dev/shm"} / shmem.attribute("name").value();
@@ -59,7 +59,7 @@ std::string Definition::qemu_user() const {
 }
 
 fs::path Definition::regions() const {
-  return metadata().attribute("regions").as_string(std::string{transport::kDefaultRegionFolder}.c_str());
+  return metadata().attribute("regions").as_string(std::string{regions::kDefaultRegionFolder}.c_str());
 }
 
 bool Definition::may_change_epoch() const { return metadata().attribute("may_change_epoch").as_bool(); }

@@ -12,7 +12,7 @@
 namespace cotime::vm {
 namespace {
 
-using transport::Carrier;
+using regions::Carrier;
 
 // True if the text has only letters, digits and these signs.
 bool plain(std::string_view text, std::string_view signs) {
@@ -47,7 +47,7 @@ std::vector<std::string> qemu_arguments(const Devices& devices) {
                       "-device", fmt::format("{},memdev={}", device, id)});
   };
   if (devices.carrier == Carrier::kPmem) {
-    add(kRegionBackend, devices.region, transport::kPmemFileSize, "virtio-pmem-pci");
+    add(kRegionBackend, devices.region, regions::kPmemFileSize, "virtio-pmem-pci");
   } else {
     add("cotime-ring", devices.ring, transport::kRingDeviceSize, "ivshmem-plain");
     add(kRegionBackend, devices.region, transport::kPrivateDeviceSize, "ivshmem-plain");

@@ -7,23 +7,23 @@
 #include <string_view>
 #include <vector>
 
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::vm {
 
 // The files that a VM's QEMU opens.
 struct Devices {
-  transport::Carrier carrier = transport::Carrier::kPmem;
+  regions::Carrier carrier = regions::Carrier::kPmem;
   std::filesystem::path region;
   std::filesystem::path ring;  // Empty if it has none.
 
   friend bool operator==(const Devices&, const Devices&) = default;
 };
 
-[[nodiscard]] std::string_view name(transport::Carrier carrier);
-[[nodiscard]] transport::Carrier carrier_named(std::string_view text);  // Throws BadInput.
+[[nodiscard]] std::string_view name(regions::Carrier carrier);
+[[nodiscard]] regions::Carrier carrier_named(std::string_view text);  // Throws BadInput.
 
-using transport::libvirt_alias;
+using regions::libvirt_alias;
 
 // QEMU's name for the private region's memory.
 constexpr std::string_view kRegionBackend = "cotime-region";

@@ -12,12 +12,12 @@
 #include "base/errors.h"
 #include "platform/scheduling.h"
 #include "platform/stable_counter.h"
+#include "regions/folder_lock.h"
+#include "regions/ownership.h"
+#include "regions/repair.h"
+#include "regions/replacement.h"
 #include "transport/device.h"
-#include "transport/folder_lock.h"
 #include "transport/marking.h"
-#include "transport/ownership.h"
-#include "transport/regrowth.h"
-#include "transport/replacement.h"
 #include "vm/alias.h"
 #include "vm/alias_lock.h"
 #include "vm/launch_record.h"
@@ -56,16 +56,16 @@ class Launcher {
   // These come before libvirt checks that the VM is not running already, so they leave its region alone.
   void rehearse() const {
     const fs::path trial = definition_.regions() / ("trial-" + uuid_);
-    transport::require_honest_path(definition_.regions());
-    transport::remove_entry(trial);
+    regions::require_honest_path(definition_.regions());
+    regions::remove_entry(trial);
     try {
       make_region(trial, devices_.carrier);
     } catch (const std::exception& error) {
-      transport::remove_entry(trial);
+      regions::remove_entry(trial);
       throw std::runtime_error(fmt::format("{} is not resumed here, since its clock could not be told: {}",
                                            definition_.name(), error.what()));
     }
-    transport::remove_entry(trial);
+    regions::remove_entry(trial);
   }
 
   void prepare(std::int64_t daemon) const {
@@ -92,7 +92,7 @@ class Launcher {
     // An alias is in a folder that anybody can write, so the files go by their other names.
     const LaunchRecord record = launch_of(uuid_, places_).value_or(LaunchRecord{});
     const fs::path region = record.guest.empty() ? blank() : record.region;
-    const fs::path ring = devices_.ring.empty() ? fs::path{} : transport::ring_path(definition_.regions());
+    const fs::path ring = devices_.ring.empty() ? fs::path{} : regions::ring_path(definition_.regions());
     for (const fs::path& file : {region, ring}) {
       if (fs::exists(file)) attempt([&] { grant(file, user_id(user)); });
     }
@@ -163,7 +163,7 @@ class Launcher {
     for (const std::string& suffix : {uuid_.substr(0, kUuidDigits), uuid_})
       choices.push_back(name.substr(0, kLongest - suffix.size() - 1) + "-" + suffix);
     for (const std::string& choice : choices) {
-      if (is_free(transport::guest_path(definition_.regions(), choice))) return choice;
+      if (is_free(regions::guest_path(definition_.regions(), choice))) return choice;
     }
     throw std::runtime_error("other guests have every name that its region could have");
   }
@@ -181,9 +181,9 @@ class Launcher {
 
   void mark_and_vouch(transport::GuestRegion& region, bool sound) const {
     await_daemon(region);
-    transport::inherit_reference(region.host_status, region.host_status, definition_.regions());
+    regions::inherit_reference(region.host_status, region.host_status, definition_.regions());
     {
-      const transport::FolderLock turn(definition_.regions());
+      const regions::FolderLock turn(definition_.regions());
       transport::raise_marker(region.host_status);
     }
     region.launch.write({.pauses_are_marked = sound ? 1U : 0U,
@@ -193,7 +193,7 @@ class Launcher {
 
   // A marker carries the host's time only in a region that a daemon has served. One without it is safe too.
   void await_daemon(const transport::GuestRegion& region) const {
-    if (!transport::daemon_of(definition_.regions())) return;
+    if (!regions::daemon_of(definition_.regions())) return;
     for (auto waited = 0ms; waited < 1s && region.host_status.timescale == 0; ++waited)
       platform::sleep_for(1ms);
   }
@@ -203,30 +203,30 @@ class Launcher {
     if (devices_.region.empty()) return;
     const fs::path folder = definition_.regions();
     const fs::path unused = folder / devices_.region.string().substr(folder.string().size() + 1);
-    if (fs::exists(unused) && is_free(unused)) transport::remove_region(unused);
+    if (fs::exists(unused) && is_free(unused)) regions::remove_region(unused);
   }
 
   // Until the record is written, the name looks free to the hook of another VM.
   std::string claim_name(LaunchRecord& record) const {
-    const transport::FolderLock turn(places_.running(), kNamingPatience);
+    const regions::FolderLock turn(places_.running(), kNamingPatience);
     turn.require_turn();
     attempt([&] { end_abandoned_launches(); });
     remove_provisioned();
     std::string guest = guest_name();
-    record.region = transport::guest_path(definition_.regions(), guest);
+    record.region = regions::guest_path(definition_.regions(), guest);
     attempt([&] { write_launch(places_, uuid_, record); });
     return guest;
   }
 
   void provide_region(LaunchRecord& record, bool sound) const {
-    transport::require_honest_path(definition_.regions());
+    regions::require_honest_path(definition_.regions());
     const std::string guest = claim_name(record);
-    transport::remove_region(record.region);
+    regions::remove_region(record.region);
     make_region(record.region, devices_.carrier);
-    const auto file = transport::open_entry(record.region, platform::Access::kWrite);
+    const auto file = regions::open_entry(record.region, platform::Access::kWrite);
     std::tie(record.device, record.inode) = platform::id_of(platform::facts_of(file));
-    transport::change_region(file, record.region,
-                             [&](transport::GuestRegion& region) { mark_and_vouch(region, sound); });
+    regions::change_region(file, record.region,
+                           [&](transport::GuestRegion& region) { mark_and_vouch(region, sound); });
     give_alias(file, record.region, devices_.region);
     record.guest = guest;
     record.vouched = sound;
@@ -234,10 +234,10 @@ class Launcher {
 
   // A guest can do without the ring, but must not get another user's file for it.
   void provide_ring() const {
-    const fs::path ring = transport::ring_path(definition_.regions());
+    const fs::path ring = regions::ring_path(definition_.regions());
     const auto link = [&] {
       make_ring(ring);
-      give_alias(transport::open_entry(ring, platform::Access::kWrite), ring, devices_.ring);
+      give_alias(regions::open_entry(ring, platform::Access::kWrite), ring, devices_.ring);
     };
     if (!attempt(link).empty()) attempt([&] { clear_alias(devices_.ring); });
   }
@@ -246,8 +246,8 @@ class Launcher {
   void provide_blank() const {
     replace_text(blank(), "");
     fs::permissions(blank(), fs::perms::owner_read | fs::perms::owner_write);
-    fs::resize_file(blank(), devices_.carrier == transport::Carrier::kPmem ? transport::kPmemFileSize
-                                                                           : transport::kPrivateDeviceSize);
+    fs::resize_file(blank(), devices_.carrier == regions::Carrier::kPmem ? regions::kPmemFileSize
+                                                                         : transport::kPrivateDeviceSize);
     point_alias(blank(), devices_.region);
   }
 
@@ -255,7 +255,7 @@ class Launcher {
     const auto record = launch_of(uuid, places_);
     forget_launch(places_, uuid);
     if (record && !record->has_lost_region() && !is_launched(record->region))
-      transport::remove_region(record->region);
+      regions::remove_region(record->region);
   }
 
   // A libvirt daemon that dies before QEMU has started tells no hook, and nor does its successor.

@@ -8,7 +8,7 @@
 
 #include "base/errors.h"
 #include "platform/procfs.h"
-#include "transport/entries.h"
+#include "regions/entries.h"
 
 namespace cotime::vm {
 
@@ -32,7 +32,7 @@ bool LaunchRecord::has_lost_region() const {
 }
 
 void replace_text(const fs::path& file, const std::string& text) {
-  transport::create_folder(file.parent_path());
+  regions::create_folder(file.parent_path());
   const fs::path draft = file.string() + ".new";
   fs::remove(draft);
   platform::create_whole(draft, text, text.size(), 0644);

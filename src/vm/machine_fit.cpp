@@ -84,7 +84,7 @@ RootBus root_bus_of(const Definition& definition) {
 
 }  // namespace
 
-void require_fit(const Definition& definition, transport::Carrier carrier) {
+void require_fit(const Definition& definition, regions::Carrier carrier) {
   if (const std::string arch = definition.find("os/type").attribute("arch").as_string("x86_64");
       arch != "x86_64" && arch != "i686")
     throw BadInput(fmt::format("the VM's architecture is {:?}, and cotime runs only on x86", arch));
@@ -92,7 +92,7 @@ void require_fit(const Definition& definition, transport::Carrier carrier) {
   const auto is = [&](const char* start) { return machine.starts_with(start); };
   if (std::ranges::any_of(std::array{"microvm", "isapc", "xenpv", "none", "x-remote"}, is))
     throw BadInput(fmt::format("the machine type {:?} has no PCI bus for cotime's device", machine));
-  if (carrier == transport::Carrier::kPmem &&
+  if (carrier == regions::Carrier::kPmem &&
       std::ranges::any_of(std::array{"pc-0.", "pc-1.", "pc-i440fx-1.", "pc-i440fx-2.0"}, is)) {
     throw BadInput(
         fmt::format("the machine type {:?} is too old for the pmem carrier. Give it a newer one, or use "

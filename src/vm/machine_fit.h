@@ -6,7 +6,7 @@
 namespace cotime::vm {
 
 // Throws BadInput, with the cause, if the VM would not start with that carrier.
-void require_fit(const Definition& definition, transport::Carrier carrier);
+void require_fit(const Definition& definition, regions::Carrier carrier);
 
 // A slot of the root PCI bus, for a device that libvirt does not know of. Throws BadInput if there is none.
 [[nodiscard]] int free_slot(const Definition& definition);

@@ -1,9 +1,9 @@
 #include "vm/marked_region.h"
 
 #include "records/claim.h"
+#include "regions/regions.h"
+#include "regions/repair.h"
 #include "transport/marking.h"
-#include "transport/regions.h"
-#include "transport/regrowth.h"
 
 namespace cotime::vm {
 namespace {
@@ -24,7 +24,7 @@ std::string why_undated(const records::HostStatus& host_status) {
 }  // namespace
 
 Marked mark_region(transport::GuestRegion& region, const std::filesystem::path& folder) {
-  transport::inherit_reference(region.host_status, region.host_status, folder);
+  regions::inherit_reference(region.host_status, region.host_status, folder);
   const transport::Raised raised = transport::raise_marker(region.host_status);
   if (raised.dated || is_unused(region)) return {raised.marks, ""};
   return {raised.marks,

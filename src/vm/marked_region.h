@@ -11,7 +11,7 @@ namespace cotime::vm {
 
 struct Marked {
   std::uint64_t marks = 0;
-  std::string shortfall;  // As a transport::Tell returns it.
+  std::string shortfall;  // As a regions::Notify returns it.
 };
 
 // Raises the marker of a region in the folder. One that gets no date falls short.

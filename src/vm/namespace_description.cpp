@@ -10,8 +10,8 @@
 
 #include "base/errors.h"
 #include "platform/descriptor.h"
+#include "regions/regions.h"
 #include "transport/device.h"
-#include "transport/regions.h"
 
 namespace cotime::vm {
 namespace {
@@ -26,8 +26,8 @@ struct InfoBlock {
   std::uint32_t flags = 0;
   std::uint16_t major_version = 1;
   std::uint16_t minor_version = 2;
-  std::uint64_t data_offset = transport::kPmemRegionOffset;
-  std::uint64_t pages = (transport::kPmemFileSize - transport::kPmemRegionOffset) / kPageSize;
+  std::uint64_t data_offset = regions::kPmemRegionOffset;
+  std::uint64_t pages = (regions::kPmemFileSize - regions::kPmemRegionOffset) / kPageSize;
   std::uint32_t mode = 1;  // The kernel keeps its records of these pages in its own RAM.
   std::uint32_t start_padding = 0;
   std::uint32_t end_padding = 0;

@@ -16,7 +16,7 @@ namespace {
 // Amounts are in KiB, as libvirt's are.
 constexpr std::int64_t kMebibyte = 1 << 10;
 constexpr std::int64_t kGibibyte = 1 << 20;
-constexpr std::int64_t kDevice = transport::kPmemFileSize >> 10U;
+constexpr std::int64_t kDevice = regions::kPmemFileSize >> 10U;
 
 // A DIMM needs a slot, and QEMU takes no virtio-mem device at an address that is not aligned.
 constexpr std::string_view kNoSlots = "slots=0,maxmem=";
@@ -118,7 +118,7 @@ bool cell_is_as_added(const Definition& definition, bool most_agrees) {
 
 bool has_pmem(const Definition& definition) {
   const auto devices = definition.devices();
-  return devices && devices->carrier == transport::Carrier::kPmem;
+  return devices && devices->carrier == regions::Carrier::kPmem;
 }
 
 std::vector<std::string> room_arguments(const Definition& definition, const TrialStart& trial) {

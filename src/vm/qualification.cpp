@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "platform/machine.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 #include "vm/launch_record.h"
 
 namespace cotime::vm {
@@ -23,7 +23,7 @@ void tell_running_guests(const Places& places, bool passed) {
   for (const LaunchRecord& record : launches(places)) {
     if (!record.vouched || !std::filesystem::exists(record.region)) continue;
     const auto mapping =
-        transport::map_unchecked<transport::GuestRegion>(record.region, platform::Access::kWrite);
+        regions::map_unchecked<transport::GuestRegion>(record.region, platform::Access::kWrite);
     auto& checksummed = mapping.as<transport::GuestRegion>().launch;
     if (auto launch = checksummed.read(); launch && (launch->shared_oscillator != 0) != passed) {
       launch->shared_oscillator = passed ? 1 : 0;

@@ -15,9 +15,9 @@
 
 #include "base/errors.h"
 #include "platform/process_search.h"
+#include "regions/folder_lock.h"
+#include "regions/repair.h"
 #include "transport/device.h"
-#include "transport/folder_lock.h"
-#include "transport/regrowth.h"
 #include "vm/alias.h"
 #include "vm/namespace_description.h"
 
@@ -25,17 +25,17 @@ namespace cotime::vm {
 namespace {
 
 namespace fs = std::filesystem;
-using transport::Carrier;
+using regions::Carrier;
 
 platform::Descriptor open_file(const fs::path& file) {
-  return transport::open_entry(file, platform::Access::kWrite);
+  return regions::open_entry(file, platform::Access::kWrite);
 }
 
 // `who` is how an entry begins in the list's short text, such as "u:1000:".
 void let_read_and_write(const platform::Descriptor& opened, const fs::path& file, const std::string& who) {
   using Allocated = std::unique_ptr<void, decltype(&::acl_free)>;
   // The hooks of several VMs may edit the ring's list at once.
-  const transport::FolderLock turn(file.parent_path());
+  const regions::FolderLock turn(file.parent_path());
   acl_t list = ::acl_get_fd(opened.get());
   const Allocated old_list(list, &::acl_free);
   char* text =
@@ -55,18 +55,18 @@ void let_read_and_write(const platform::Descriptor& opened, const fs::path& file
 }  // namespace
 
 void make_region(const fs::path& region, Carrier carrier) {
-  transport::create_folder(region.parent_path(), true);
-  const bool created = transport::create_region<transport::GuestRegion>(region, {}, carrier);
-  transport::regrow_region(region, region.parent_path());
-  static_cast<void>(transport::map_region<transport::GuestRegion>(region, platform::Access::kRead));
-  if ((transport::region_offset(region) != 0) != (carrier == Carrier::kPmem)) {
+  regions::create_folder(region.parent_path(), true);
+  const bool created = regions::create_region<transport::GuestRegion>(region, {}, carrier);
+  regions::repair_region(region, region.parent_path());
+  static_cast<void>(regions::map_region<transport::GuestRegion>(region, platform::Access::kRead));
+  if ((regions::region_offset(region) != 0) != (carrier == Carrier::kPmem)) {
     throw BadInput(fmt::format("{} was made for the other carrier. Remove it first", region.string()));
   }
   if (carrier != Carrier::kPmem) return;
   // QEMU dies if its guest touches a page that there is no room for, and a guest's kernel may touch any.
   const auto file = open_file(region);
-  if (const int error = ::posix_fallocate(file.get(), 0, transport::kPmemFileSize); error != 0) {
-    if (created) transport::remove_entry(region);
+  if (const int error = ::posix_fallocate(file.get(), 0, regions::kPmemFileSize); error != 0) {
+    if (created) regions::remove_entry(region);
     throw std::system_error(error, std::generic_category(), "cannot create " + region.string());
   }
   describe_namespace(file);
@@ -74,8 +74,8 @@ void make_region(const fs::path& region, Carrier carrier) {
 
 // Its header is not checked, since a neighbour that scribbles must not keep a VM from starting.
 void make_ring(const fs::path& ring) {
-  transport::create_folder(ring.parent_path(), true);
-  transport::create_region<transport::RingRegion>(ring);
+  regions::create_folder(ring.parent_path(), true);
+  regions::create_region<transport::RingRegion>(ring);
   if (fs::file_size(ring) < transport::kRingDeviceSize &&
       ::ftruncate(open_file(ring).get(), transport::kRingDeviceSize) != 0) {
     throw_errno("cannot extend " + ring.string());
@@ -111,13 +111,13 @@ RegionUsers users_of_regions() {
   const auto look = [](pid_t process) {
     std::set<Use> uses;
     for (const platform::OpenFile& open : platform::files_open_in(process)) {
-      if (open.name.string().find(transport::kGuestPrefix) != std::string::npos)
+      if (open.name.string().find(regions::kGuestPrefix) != std::string::npos)
         uses.emplace(platform::id_of(platform::cached_facts_of(open.link)), process);
     }
     return uses;
   };
   const auto search =
-      platform::search_processes<Use>(platform::processes_by_real_user(), transport::kMostFilesOfAUser, look);
+      platform::search_processes<Use>(platform::processes_by_real_user(), regions::kMostFilesOfAUser, look);
   RegionUsers users;
   for (const auto& [file, process] : search.found) users.known[file].push_back(process);
   users.known.erase(platform::FileId{});  // Those that were closed meanwhile.

@@ -10,13 +10,13 @@
 #include <vector>
 
 #include "platform/file_facts.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::vm {
 
 // Each creates the file unless it exists, for the folder's owner, and gives it the size of its device.
 // Throws BadInput if the region exists for the other carrier, or is of another release.
-void make_region(const std::filesystem::path& region, transport::Carrier carrier);
+void make_region(const std::filesystem::path& region, regions::Carrier carrier);
 void make_ring(const std::filesystem::path& ring);
 
 // Each lets one more user or group read and write the file, by its access control list, and shuts nobody out.

@@ -1,6 +1,6 @@
 #include "vm/sought_guests.h"
 
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime::vm {
 
@@ -16,8 +16,8 @@ SoughtGuests::SoughtGuests(const std::filesystem::path& folder, const std::optio
     launches_.push_back(std::move(launch));
   }
   if (!name) return;
-  if (guests.empty() || (transport::is_guest_name(*name) && exists(transport::guest_path(folder, *name)))) {
-    static_cast<void>(transport::guest_path(folder, *name));  // It refuses a name that no guest can have.
+  if (guests.empty() || (regions::is_guest_name(*name) && exists(regions::guest_path(folder, *name)))) {
+    static_cast<void>(regions::guest_path(folder, *name));  // It refuses a name that no guest can have.
     guests.insert(*name);
   }
   sought_.guests = std::move(guests);

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "transport/predecessors.h"
+#include "regions/predecessors.h"
 #include "vm/launch_record.h"
 
 namespace cotime::vm {
@@ -16,12 +16,12 @@ class SoughtGuests {
   // The guest of that name, and the VM of that name whatever its region is called. With no name, all.
   SoughtGuests(const std::filesystem::path& folder, const std::optional<std::string>& name);
 
-  [[nodiscard]] const transport::Sought& sought() const { return sought_; }
+  [[nodiscard]] const regions::Sought& sought() const { return sought_; }
   // Of the VMs among them.
   [[nodiscard]] const std::vector<LaunchRecord>& launches() const { return launches_; }
 
  private:
-  transport::Sought sought_;
+  regions::Sought sought_;
   std::vector<LaunchRecord> launches_;
 };
 

@@ -181,7 +181,7 @@ class DrawnLosses {
   }
 
   void disrupt() {
-    if (!region_is_whole()) rig_.regrow_region();
+    if (!region_is_whole()) rig_.repair_region();
     const Nanos pause = span();
     rig_.freeze(pause);
     if (random_() % 2 == 0) rig_.jump(random_() % 2 == 0 ? span() : -span());

@@ -214,7 +214,7 @@ TEST_F(Order, NoHandleReturnsToItsEpochWhileItsRegionIsBeingMadeWhole) {
 TEST_F(Order, AHandleThatSleptThroughACutOfItsRegionLeavesTheSharedEpoch) {
   rig.writer.reset();
   fs::resize_file(rig.sources.region, 0);
-  rig.regrow_region();
+  rig.repair_region();
   rig.mark();
   EXPECT_TRUE(is_private(now(clock).epoch));
 }

@@ -10,10 +10,10 @@
 #include <system_error>
 
 #include "publish/publisher.h"
+#include "regions/regions.h"
+#include "regions/repair.h"
 #include "support/scratch_folder.h"
 #include "transport/marking.h"
-#include "transport/regions.h"
-#include "transport/regrowth.h"
 
 namespace cotime::clock {
 
@@ -74,11 +74,11 @@ class Rig {
   }
 
   // As `cotime mark` does first, where a daemon has run.
-  void regrow_region() const {
+  void repair_region() const {
     const auto lock =
-        platform::Descriptor::open(make(transport::daemon_lock_path(folder.path()), "").path(), O_RDWR);
-    transport::note_reference(lock, timescale, records::HostStatus::kUnknownReference);
-    transport::regrow_region(sources.region, folder.path());
+        platform::Descriptor::open(make(regions::daemon_lock_path(folder.path()), "").path(), O_RDWR);
+    regions::note_reference(lock, timescale, records::HostStatus::kUnknownReference);
+    regions::repair_region(sources.region, folder.path());
   }
 
   // As the agent's main thread does, and then its timing thread.

@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "clock/rig.h"
-#include "transport/prompt_store.h"
+#include "transport/deadline_store.h"
 
 namespace cotime::clock {
 namespace {
@@ -119,15 +119,15 @@ TEST(Step, AMemberThatHasPassedAnOfferMakesItVoid) {
 }
 
 // Spinning stands in for the hypervisor: the kernel sees a thread that runs.
-TEST(PromptStore, IsDroppedAfterAStallThatOnlyItsTimerSees) {
-  using transport::PromptStore;
+TEST(DeadlineStore, IsDroppedAfterAStallThatOnlyItsTimerSees) {
+  using transport::DeadlineStore;
   std::atomic<std::uint64_t> word = 0;
   for (int trial = 0; trial < 20; ++trial) {
-    const PromptStore attempt(20us);
-    PromptStore::watch();
+    const DeadlineStore attempt(20us);
+    DeadlineStore::watch();
     for (const auto end = std::chrono::steady_clock::now() + 20ms; std::chrono::steady_clock::now() < end;) {
     }
-    EXPECT_FALSE(PromptStore::commit(word, 1));
+    EXPECT_FALSE(DeadlineStore::commit(word, 1));
   }
   EXPECT_EQ(word, 0);
 }

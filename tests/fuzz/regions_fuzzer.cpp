@@ -6,8 +6,8 @@
 #include "base/errors.h"
 #include "fuzz/input.h"
 #include "host/region_folder.h"
+#include "regions/regions.h"
 #include "support/scratch_folder.h"
-#include "transport/regions.h"
 
 namespace cotime::fuzz {
 namespace {
@@ -26,7 +26,7 @@ bool write_any(Input& input, const fs::path& path) {
 
   bool mapped = true;
   try {
-    static_cast<void>(transport::map_region<Region>(path, platform::Access::kRead));
+    static_cast<void>(regions::map_region<Region>(path, platform::Access::kRead));
   } catch (const BadInput& error) {
     require(std::string_view{error.what()}.find(path.string()) != std::string_view::npos,
             "a refusal names the file");
@@ -39,9 +39,9 @@ bool write_any(Input& input, const fs::path& path) {
 
 void start_daemon(Input& input) {
   const ScratchFolder folder{"/dev/shm"};
-  const bool good_ring = write_any<transport::RingRegion>(input, transport::ring_path(folder.path()));
-  write_any<transport::GuestRegion>(input, transport::guest_path(folder.path(), "odd"));
-  transport::create_region<transport::GuestRegion>(transport::guest_path(folder.path(), "good"));
+  const bool good_ring = write_any<transport::RingRegion>(input, regions::ring_path(folder.path()));
+  write_any<transport::GuestRegion>(input, regions::guest_path(folder.path(), "odd"));
+  regions::create_region<transport::GuestRegion>(regions::guest_path(folder.path(), "good"));
 
   platform::FaultPoints no_faults;
   try {

@@ -8,8 +8,8 @@
 #include "host/region_folder.h"
 #include "host/server.h"
 #include "ptp/exchange.h"
+#include "regions/regions.h"
 #include "support/scratch_folder.h"
-#include "transport/regions.h"
 
 namespace cotime::fuzz {
 namespace {
@@ -22,7 +22,7 @@ struct Machine {
   Machine() {
     spdlog::set_level(spdlog::level::off);
     for (const char* name : {"honest", "rogue"}) {
-      transport::create_region<GuestRegion>(transport::guest_path(folder.path(), name));
+      regions::create_region<GuestRegion>(regions::guest_path(folder.path(), name));
     }
     port_table = host::RegionFolder{folder.path(), no_faults}.port_table();
   }
@@ -69,7 +69,7 @@ void serve(Input& input) {
   }
 
   const host::ReferenceStanding standing;
-  host::Taken taken;
+  host::RequestClaims taken;
   const auto server =
       std::make_unique<host::Server>(machine.reference, standing, machine.no_faults, taken, 0);
   server->adopt(machine.port_table);

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "control/control.h"
+#include "regions/regions.h"
 #include "support/scratch_folder.h"
-#include "transport/regions.h"
 
 namespace cotime::guest {
 namespace {
@@ -18,7 +18,7 @@ class KeepersPolls : public testing::Test {
  protected:
   KeepersPolls() {
     const auto file = scratch_.path() / "region";
-    transport::create_region<transport::GuestRegion>(file);
+    regions::create_region<transport::GuestRegion>(file);
     region_ = std::make_shared<platform::Mapping>(file, platform::Access::kWrite);
     keeper_ = start_calibration_keeper(context_);
   }

@@ -11,7 +11,7 @@
 #include "clock/epoch.h"
 #include "clock/handle.h"
 #include "clock/writer.h"
-#include "transport/prompt_store.h"
+#include "transport/deadline_store.h"
 
 namespace cotime::histories {
 namespace {
@@ -686,13 +686,13 @@ const void* clock::this_thread() {
   return std::bit_cast<const void*>(4096 + histories::world.running * spacing);
 }
 
-transport::PromptStore::PromptStore(Nanos deadline) {
+transport::DeadlineStore::DeadlineStore(Nanos deadline) {
   histories::guest.timer_rings = histories::world.elapsed + deadline;
 }
-transport::PromptStore::~PromptStore() { histories::guest.held_up = true; }
-void transport::PromptStore::watch() { histories::guest.held_up = false; }
-bool transport::PromptStore::commit(std::atomic<std::uint64_t>& word, std::uint64_t expected,
-                                    std::uint64_t value) {
+transport::DeadlineStore::~DeadlineStore() { histories::guest.held_up = true; }
+void transport::DeadlineStore::watch() { histories::guest.held_up = false; }
+bool transport::DeadlineStore::commit(std::atomic<std::uint64_t>& word, std::uint64_t expected,
+                                      std::uint64_t value) {
   return histories::commit_promptly(word, expected, value);
 }
 

@@ -68,7 +68,7 @@ class DeviceAccess : public testing::Test, public platform::FaultPoints {
   const guest::Link& link_ = links_.acquire();
   host::Reference reference_{"raw"};
   host::RegionFolder folder_{regions_, *this};
-  host::Taken taken_;
+  host::RequestClaims taken_;
   host::ReferenceStanding standing_;
   host::Server server_{reference_, standing_, *this, taken_, 0};
   std::stop_source stop_;

@@ -6,8 +6,8 @@
 
 #include <fstream>
 
+#include "regions/regions.h"
 #include "support/scratch_folder.h"
-#include "transport/regions.h"
 
 namespace cotime::host {
 namespace {
@@ -24,10 +24,8 @@ class Admission : public testing::Test {
     folder_.refresh();
   }
 
-  [[nodiscard]] fs::path region(const std::string& name) const {
-    return transport::guest_path(regions_, name);
-  }
-  void boot(const std::string& name) const { transport::create_region<transport::GuestRegion>(region(name)); }
+  [[nodiscard]] fs::path region(const std::string& name) const { return regions::guest_path(regions_, name); }
+  void boot(const std::string& name) const { regions::create_region<transport::GuestRegion>(region(name)); }
 
   std::vector<std::string> served() {
     folder_.refresh();

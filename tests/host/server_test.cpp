@@ -15,8 +15,8 @@
 #include "base/errors.h"
 #include "guest/exchanger.h"
 #include "host/region_folder.h"
+#include "regions/regions.h"
 #include "support/scratch_folder.h"
-#include "transport/regions.h"
 
 namespace cotime {
 namespace {
@@ -55,7 +55,7 @@ class Served : public testing::Test {
   void restart_daemon() {
     folder_.reset();
     folder_ = std::make_unique<host::RegionFolder>(regions_, hooks_);
-    taken_ = std::make_unique<host::Taken>();
+    taken_ = std::make_unique<host::RequestClaims>();
     server_ = std::make_unique<host::Server>(reference_, standing_, hooks_, *taken_, 0);
     server_->adopt(folder_->port_table());
   }
@@ -82,7 +82,7 @@ class Served : public testing::Test {
   host::ReferenceStanding standing_;
   guest::Link link_ = guest::Link::in_folder(regions_, "press");
   std::unique_ptr<host::RegionFolder> folder_;
-  std::unique_ptr<host::Taken> taken_;
+  std::unique_ptr<host::RequestClaims> taken_;
   std::unique_ptr<host::Server> server_;
   platform::Counter counter_{std::uint64_t{1} << platform::kTickShift};
   ptp::DiscardCounts discards_{};
@@ -307,7 +307,7 @@ TEST_F(Served, AFloodOfRequestsTakesNoRoomInTheQueue) {
 
 TEST_F(Served, RequestsUnderManyNamesShareOneLimitUnlessTheyWereBooked) {
   for (int guest = 0; guest < 10; ++guest)
-    transport::create_region<transport::GuestRegion>(transport::guest_path(regions_, std::to_string(guest)));
+    regions::create_region<transport::GuestRegion>(regions::guest_path(regions_, std::to_string(guest)));
   ASSERT_TRUE(folder_->refresh());
   server_->adopt(folder_->port_table());
   const HostTime instant = reference_.now();
@@ -406,7 +406,7 @@ TEST_F(Served, ALaneCannotSpeakForAnotherGuest) {
 TEST_F(Served, ANewcomerOnAUsedPortGetsNoneOfTheLeaversReplies) {
   const Packet request = ptp::Exchange(association(), Path::kRing, 1, 1).request();
   const host::PortTable before = folder_->port_table();
-  std::filesystem::remove(transport::guest_path(regions_, "press"));
+  std::filesystem::remove(regions::guest_path(regions_, "press"));
   const auto newcomer = guest::Link::in_folder(regions_, "lathe");
   ASSERT_TRUE(folder_->refresh());
   server_->adopt(folder_->port_table());
@@ -425,7 +425,7 @@ TEST_F(Served, ASecondDaemonOrAgentIsRefusedByName) {
 }
 
 TEST_F(Served, ABadGuestRegionIsLeftOutAndTheRestAreServed) {
-  std::ofstream(transport::guest_path(regions_, "short")) << "rubbish";
+  std::ofstream(regions::guest_path(regions_, "short")) << "rubbish";
   const auto future = guest::Link::in_folder(regions_, "future");
   future.region().header.version = transport::kRegionVersion + 1;
   restart_daemon();
@@ -434,7 +434,7 @@ TEST_F(Served, ABadGuestRegionIsLeftOutAndTheRestAreServed) {
 }
 
 TEST_F(Served, ACopyOfARegionThatWasWrittenOverIsStillTheGuestsRegion) {
-  const auto path = transport::guest_path(regions_, "press");
+  const auto path = regions::guest_path(regions_, "press");
   link_.region().header.magic = 0x5C'12'BB'1E;
   std::filesystem::copy_file(path, scratch_.path() / "copy");
   std::filesystem::rename(scratch_.path() / "copy", path);
@@ -444,7 +444,7 @@ TEST_F(Served, ACopyOfARegionThatWasWrittenOverIsStillTheGuestsRegion) {
 TEST_F(Served, AForeignRingIsRefused) {
   const auto elsewhere = scratch_.path() / "elsewhere";
   std::filesystem::create_directory(elsewhere);
-  std::ofstream(transport::ring_path(elsewhere)) << std::string(transport::kRegionSize, 'x');
+  std::ofstream(regions::ring_path(elsewhere)) << std::string(transport::kRegionSize, 'x');
   EXPECT_THAT([&] { host::RegionFolder(elsewhere, hooks_); },
               ThrowsMessage<BadInput>(HasSubstr("not a cotime ring")));
   EXPECT_THROW(static_cast<void>(guest::Link::in_folder(elsewhere, "press")), BadInput);

@@ -1,5 +1,5 @@
 add_executable(witness witness.cpp)
-target_link_libraries(witness PRIVATE cotime::cotime cotime_transport fmt::fmt nlohmann_json::nlohmann_json)
+target_link_libraries(witness PRIVATE cotime::cotime cotime_regions fmt::fmt nlohmann_json::nlohmann_json)
 target_include_directories(witness PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 set_target_properties(witness PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 

@@ -15,7 +15,7 @@
 
 #include "base/errors.h"
 #include "packaging/post.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime {
 namespace {
@@ -126,8 +126,7 @@ cotime_clock* open_clock(const char* page) {
 int witness(std::string_view role, const char* path) {
   if (role == "local") judge_local(path);
   // The post is a pmem device, whose data the host finds further into the file.
-  const platform::Mapping shared{path, platform::Access::kWrite, sizeof(Post),
-                                 transport::region_offset(path)};
+  const platform::Mapping shared{path, platform::Access::kWrite, sizeof(Post), regions::region_offset(path)};
   if (role == "relay") relay(shared.as<Post>());
   if (role == "judge") judge_posts(shared.as<Post>());
   throw BadInput("the role must be local, relay or judge");

@@ -366,7 +366,7 @@ TEST_F(Loss, AMarkerReachesARegionThatWasCutShortWhetherOrNotAReaderHasMetTheCut
     const std::int64_t last = seen(now(clock)).time_ns;
     rig.freeze(300ms);
     rig.jump(-20ms);
-    rig.regrow_region();
+    rig.repair_region();
     rig.mark();
     for (const Handle* each : {&idle, &std::as_const(clock)}) EXPECT_GE(seen(now(*each)).time_ns, last);
     EXPECT_EQ(now(clock).time_ns, now(idle).time_ns);

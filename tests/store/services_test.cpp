@@ -11,9 +11,9 @@
 #include "guest/calibration_keeper.h"
 #include "guest/calibration_policy.h"
 #include "host/calibration_replica.h"
+#include "regions/regions.h"
 #include "store/samples.h"
 #include "support/scratch_folder.h"
-#include "transport/regions.h"
 
 namespace cotime {
 namespace {
@@ -45,7 +45,7 @@ class Services : public testing::Test {
   Services() {
     spdlog::set_level(spdlog::level::off);
     store::set_faults({});
-    transport::create_region<transport::GuestRegion>(folder_ / "region");
+    regions::create_region<transport::GuestRegion>(folder_ / "region");
     region_ = std::make_shared<platform::Mapping>(folder_ / "region", platform::Access::kWrite);
     start_daemon();
     start_agent();

@@ -17,7 +17,7 @@ set_target_properties(system-clock-probe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${P
 cotime_pytest(chrony_in_vm long PROCESSORS 4)
 
 add_executable(bridge-probe bridge_probe.cpp)
-target_link_libraries(bridge-probe PRIVATE cotime::cotime cotime_transport nlohmann_json::nlohmann_json)
+target_link_libraries(bridge-probe PRIVATE cotime::cotime cotime_regions nlohmann_json::nlohmann_json)
 target_include_directories(bridge-probe PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 set_target_properties(bridge-probe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 cotime_pytest(bridge_in_vm long PROCESSORS 4)

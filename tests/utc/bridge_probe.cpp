@@ -17,7 +17,7 @@
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
 #include "packaging/post.h"
-#include "transport/regions.h"
+#include "regions/regions.h"
 
 namespace cotime {
 namespace {
@@ -135,7 +135,7 @@ int main(int argc, char** argv) {
   return exit_code_of("bridge-probe", [&]() -> int {
     if (argc != 3) throw BadInput("usage: bridge-probe stamp|judge FILE");
     const platform::Mapping shared{argv[2], platform::Access::kWrite, sizeof(Batch),
-                                   transport::region_offset(argv[2])};
+                                   regions::region_offset(argv[2])};
     if (std::string_view(argv[1]) == "stamp") stamp(shared.as<Batch>());
     judge(shared.as<Batch>());
   });

@@ -8,10 +8,10 @@
 namespace cotime::vm {
 namespace {
 
+using regions::Carrier;
 using testing::EndsWith;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-using transport::Carrier;
 
 Attachment usual(Carrier carrier = Carrier::kPmem) {
   return {.carrier = carrier, .regions = "/dev/shm/cotime", .tsc_hz = 2'100'000'000};

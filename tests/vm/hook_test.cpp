@@ -50,7 +50,7 @@ class Hook : public testing::Test {
   [[nodiscard]] platform::Mapping launch(const Definition& definition) const {
     run("prepare", definition);
     auto mapping =
-        transport::map_unchecked<GuestRegion>(fs::canonical(alias(definition)), platform::Access::kRead);
+        regions::map_unchecked<GuestRegion>(fs::canonical(alias(definition)), platform::Access::kRead);
     run("started", definition);
     return mapping;
   }
@@ -129,7 +129,7 @@ TEST_F(Hook, MarksEachLaunchAfreshAndVoidsOneWhoseEndItMissed) {
   EXPECT_NE(signal(second).marker(), 0U);
   EXPECT_NE(signal(second).marker(), signal(first).marker());
   EXPECT_FALSE(signal(first).sound());
-  EXPECT_THAT(transport::guest_names(regions.path()), testing::ElementsAre("renamed"));
+  EXPECT_THAT(regions::guest_names(regions.path()), testing::ElementsAre("renamed"));
 }
 
 TEST_F(Hook, APassCountsAtOnceAndOnThisHostOnly) {
@@ -154,7 +154,7 @@ TEST_F(Hook, ARestoreOfAVmThatIsRunningLeavesItsRegionAlone) {
 
 TEST_F(Hook, ARegionEndsWithAVmWhoseStartItDidNotSee) {
   const Definition press = attached();
-  make_region(transport::guest_path(regions.path(), press.uuid()), transport::Carrier::kPmem);
+  make_region(regions::guest_path(regions.path(), press.uuid()), regions::Carrier::kPmem);
   run("release", press);
   EXPECT_TRUE(fs::is_empty(regions.path()));
 }
@@ -162,7 +162,7 @@ TEST_F(Hook, ARegionEndsWithAVmWhoseStartItDidNotSee) {
 TEST_F(Hook, AnotherRegionThatHasTakenTheNameOutlastsTheVm) {
   const auto region = launch(attached());
   fs::remove(regions / "guest-press");
-  make_region(regions / "guest-press", transport::Carrier::kIvshmem);
+  make_region(regions / "guest-press", regions::Carrier::kIvshmem);
   EXPECT_TRUE(launch_of(attached().uuid(), places).value_or(LaunchRecord{}).has_lost_region());
   run("release", attached());
   EXPECT_TRUE(fs::exists(regions / "guest-press"));
@@ -195,13 +195,13 @@ TEST_F(Hook, VmsWhoseNamesAndUuidsLookAlikeKeepTheirOwnRegions) {
   const auto second = launch(other);
   EXPECT_TRUE(signal(first).sound());
   EXPECT_TRUE(signal(second).sound());
-  EXPECT_EQ(transport::guest_names(regions.path()).size(), 2U);
+  EXPECT_EQ(regions::guest_names(regions.path()).size(), 2U);
 }
 
 TEST_F(Hook, ALaunchThatNeverRanGivesUpItsName) {
   run("prepare", attached(), 0);  // Its libvirtd is dead.
   const auto again = launch(with_another_uuid(attached()));
-  EXPECT_THAT(transport::guest_names(regions.path()), testing::ElementsAre("press"));
+  EXPECT_THAT(regions::guest_names(regions.path()), testing::ElementsAre("press"));
   EXPECT_FALSE(launch_of(attached().uuid(), places));
 }
 
@@ -217,7 +217,7 @@ TEST_F(Hook, SoDoesOneThatHasClosedItsRegion) {
   run("prepare", attached(), 0);
   run("started", attached(), 0);
   const auto other = launch(with_another_uuid(attached()));
-  EXPECT_EQ(transport::guest_names(regions.path()).size(), 2U);
+  EXPECT_EQ(regions::guest_names(regions.path()).size(), 2U);
   EXPECT_TRUE(launch_of(attached().uuid(), places));
 }
 
@@ -228,12 +228,12 @@ TEST_F(Hook, ADamagedRecordCostsNoOtherVmItsRegion) {
 
 TEST_F(Hook, EveryPageOfAPmemDeviceIsReserved) {
   const auto region = launch(attached());
-  EXPECT_GE(platform::facts_of(regions / "guest-press").st_blocks * 512, transport::kPmemFileSize);
+  EXPECT_GE(platform::facts_of(regions / "guest-press").st_blocks * 512, regions::kPmemFileSize);
 }
 
 TEST_F(Hook, AnIvshmemDeviceThatIsPluggedInAgainFindsItsRegion) {
   Definition press(SampleDomain{}.xml());
-  attach(press, {.carrier = transport::Carrier::kIvshmem, .regions = regions.path(), .tsc_hz = 1});
+  attach(press, {.carrier = regions::Carrier::kIvshmem, .regions = regions.path(), .tsc_hz = 1});
   const auto region = launch(press);
   known_bug("replugged-device-is-blank", platform::facts_of(alias(press)).st_ino == region.inode());
 }

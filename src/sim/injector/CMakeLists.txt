@@ -1,4 +1,4 @@
-cotime_library(sim_injection cotime_sim_disk cotime_sim_judge cotime_sim_scenario cotime_transport)
+cotime_library(sim_injection cotime_sim_disk cotime_sim_judge cotime_sim_scenario cotime_regions)
 set_target_properties(cotime_sim_injection PROPERTIES CXX_VISIBILITY_PRESET hidden)
 
 add_library(cotime-injector MODULE main.cpp)

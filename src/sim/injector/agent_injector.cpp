@@ -8,11 +8,11 @@
 #include <thread>
 #include <utility>
 
+#include "regions/regions.h"
 #include "sim/injector/process_tree.h"
 #include "sim/injector/stage.h"
 #include "sim/injector/traffic.h"
 #include "sim/scenario/fault_draws.h"
-#include "transport/regions.h"
 
 namespace cotime::sim {
 namespace {
@@ -42,7 +42,7 @@ class AgentInjector final : public platform::FaultPoints {
         board_(board),
         draws_(stage.scenario, guest, stage.board.next_stream(), board_.agent_hits),
         traffic_(stage.board),
-        ring_(transport::ring_path(stage.workspace.regions())) {}
+        ring_(regions::ring_path(stage.workspace.regions())) {}
 
   void at(Point point, Path path, std::uint16_t /*port*/) override {
     const Plan& plan = plans_[index_of(point)];

@@ -3,11 +3,11 @@
 
 #include <deque>
 
+#include "regions/regions.h"
 #include "sim/live/calibration_calls.h"
 #include "sim/live/guest_machine.h"
 #include "sim/live/host_machine.h"
 #include "sim/live/path_watch.h"
-#include "transport/regions.h"
 
 namespace cotime::sim {
 
@@ -15,7 +15,7 @@ struct CastGuest {
   CastGuest(const Setting& setting, std::size_t number)
       : machine(setting, number),
         calibration(setting, number),
-        paths(transport::guest_path(setting.workspace.regions(), std::to_string(number))) {}
+        paths(regions::guest_path(setting.workspace.regions(), std::to_string(number))) {}
 
   GuestMachine machine;
   CalibrationCalls calibration;

@@ -8,14 +8,14 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "regions/allow_list.h"
+#include "regions/regions.h"
+#include "regions/repair.h"
+#include "regions/replacement.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/applications.h"
 #include "sim/live/mapped_file.h"
-#include "transport/allow_list.h"
 #include "transport/marking.h"
-#include "transport/regions.h"
-#include "transport/regrowth.h"
-#include "transport/replacement.h"
 
 namespace cotime::sim {
 namespace {
@@ -172,18 +172,18 @@ void GuestMachine::restore_agent() {
 }
 
 std::filesystem::path GuestMachine::region_path() const {
-  return transport::guest_path(setting_.workspace.regions(), std::to_string(number_));
+  return regions::guest_path(setting_.workspace.regions(), std::to_string(number_));
 }
 
 void GuestMachine::vouch() {
   if (!on_ || (!regions_.empty() && !regions_.back().replaced())) return;
   const auto path = region_path();
   try {
-    transport::regrow_region(path, path.parent_path());  // As `cotime mark` does.
+    regions::repair_region(path, path.parent_path());  // As `cotime mark` does.
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_such_file_or_directory) throw;  // The agent has removed it.
   }
-  transport::AllowList(path.parent_path()).create<GuestRegion>(path);
+  regions::AllowList(path.parent_path()).create<GuestRegion>(path);
   follow_region();
 }
 
@@ -206,7 +206,7 @@ void GuestMachine::mark() {
   vouch();
   for (const platform::Mapping& region : regions_) {
     transport::raise_marker(region.as<GuestRegion>().host_status);
-    if (&region != &regions_.back()) transport::void_region(region.as<GuestRegion>());
+    if (&region != &regions_.back()) regions::void_region(region.as<GuestRegion>());
   }
 }
 

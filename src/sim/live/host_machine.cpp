@@ -8,9 +8,9 @@
 #include <utility>
 
 #include "platform/owner_lock.h"
+#include "regions/regions.h"
+#include "regions/replacement.h"
 #include "sim/live/loads.h"
-#include "transport/regions.h"
-#include "transport/replacement.h"
 
 namespace cotime::sim {
 namespace {
@@ -70,7 +70,7 @@ void HostMachine::strike() {
   if (holds.hung > 0) daemon_.set_stopped(true);
   if (holds.rivalled > 0 && !std::exchange(rival_launched_, true) && !rival_.started()) {
     // With the first daemon dead, the second may rightly take over. It never races a first that is starting.
-    const auto lock = transport::daemon_lock_path(setting_.workspace.regions());
+    const auto lock = regions::daemon_lock_path(setting_.workspace.regions());
     const bool owned = std::filesystem::exists(lock) && platform::owner_of(lock);
     rival_must_end_by_ = owned ? std::optional{setting_.board.now() + kTimeToRefuse} : std::nullopt;
     if (owned || holds.killed > 0) rival_ = Child::launch(launch_of("second-host"));
@@ -88,9 +88,9 @@ void HostMachine::restore() {
 
 void HostMachine::remove_regions() const {
   const auto& folder = setting_.workspace.regions();
-  std::filesystem::remove(transport::ring_path(folder));
-  for (const auto& name : transport::guest_names(folder))
-    transport::remove_region(transport::guest_path(folder, name));
+  std::filesystem::remove(regions::ring_path(folder));
+  for (const auto& name : regions::guest_names(folder))
+    regions::remove_region(regions::guest_path(folder, name));
 }
 
 void HostMachine::look_for_failures(Nanos now, std::vector<std::string>& failures) {

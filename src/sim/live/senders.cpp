@@ -5,10 +5,10 @@
 
 #include "platform/lost_pages.h"
 #include "ptp/exchange.h"
+#include "regions/regions.h"
 #include "sim/injector/traffic.h"
 #include "sim/live/scheduling_group.h"
 #include "sim/scenario/fault_draws.h"
-#include "transport/regions.h"
 
 namespace cotime::sim {
 namespace {
@@ -32,8 +32,8 @@ class Sender {
         draws_(setting.scenario, guest, setting.board.next_stream(), hits_),
         random_(setting.scenario.seed, {kMachineStream, setting.board.next_stream()}),
         traffic_(setting.board),
-        ring_(transport::ring_path(setting.workspace.regions())),
-        own_(transport::guest_path(setting.workspace.regions(), std::to_string(guest))) {}
+        ring_(regions::ring_path(setting.workspace.regions())),
+        own_(regions::guest_path(setting.workspace.regions(), std::to_string(guest))) {}
 
   void take_turn(std::size_t event) {
     auto* const ring = ring_.current<RingRegion>();

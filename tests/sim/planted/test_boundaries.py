@@ -31,7 +31,7 @@ def users_of_machine_clocks(part):
     return {name for name, symbol in found if MACHINE_CLOCKS.search(symbol)}
 
 
-@pytest.mark.parametrize("part", ["ptp", "sync", "rounds", "transport", "clock", "publish", "guest"])
+@pytest.mark.parametrize("part", ["ptp", "sync", "rounds", "transport", "regions", "clock", "publish", "guest"])
 def test_guest_logic_reads_no_clock_of_the_machine(part):
     assert users_of_machine_clocks(part) <= {*SERVICES, *SUPERVISORS}
 
@@ -40,7 +40,7 @@ def test_the_search_finds_a_clock_where_there_is_one():
     assert users_of_machine_clocks("host")
 
 
-@pytest.mark.parametrize("part", ["ptp", "sync", "rounds", "transport"])
+@pytest.mark.parametrize("part", ["ptp", "sync", "rounds", "transport", "regions"])
 def test_the_protocol_and_the_estimator_never_read_the_tsc(part):
     assert not re.search(r"\srdtscp?\b", output_of("objdump", "-d", archive(part)))
 

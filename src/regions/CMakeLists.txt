@@ -1,0 +1,1 @@
+cotime_library(regions cotime_platform cotime_transport fmt::fmt)

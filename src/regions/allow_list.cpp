@@ -1,0 +1,126 @@
+#include "regions/allow_list.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <type_traits>
+
+#include "base/errors.h"
+#include "platform/file_facts.h"
+#include "regions/regions.h"
+#include "transport/device.h"
+#include "transport/identity.h"
+
+namespace cotime::regions {
+namespace {
+
+using platform::Access;
+
+struct AllowedFiles {
+  std::atomic<std::uint64_t> version;
+  std::array<std::atomic<std::uint64_t>, 2 * transport::kMaxGuests> inodes;  // 0 where free.
+};
+static_assert(sizeof(AllowedFiles) == AllowList::kSize);
+
+Access create_record(const std::filesystem::path& folder) {
+  create_folder(folder);
+  const auto path = daemon_lock_path(folder);
+  create_entry(path,
+               {reinterpret_cast<const char*>(&transport::kRegionVersion), sizeof transport::kRegionVersion},
+               sizeof(AllowedFiles), 0644);
+  return ::access(path.c_str(), W_OK) == 0 ? Access::kWrite : Access::kRead;
+}
+
+// One that has been emptied is lengthened in place, since a daemon may have it locked.
+platform::Mapping map_record(const std::filesystem::path& path, Access access) {
+  const platform::Descriptor file = open_entry(path, access);
+  if (access == Access::kWrite &&
+      static_cast<std::size_t>(platform::facts_of(file).st_size) < sizeof(AllowedFiles)) {
+    errno = ::posix_fallocate(file.get(), 0, sizeof(AllowedFiles));
+    if (errno != 0) throw_errno("cannot lengthen " + path.string());
+  }
+  return {file, path, access, sizeof(AllowedFiles)};
+}
+
+// Names are listed among the inodes, so that a copy that takes a region's place is known too.
+ino_t name_of(const platform::Mapping& file) {
+  return transport::identity_of(file.path().filename().string());
+}
+
+}  // namespace
+
+AllowList::AllowList(const std::filesystem::path& folder)
+    : access_(create_record(folder)), file_(map_record(daemon_lock_path(folder), access_)) {}
+
+template <class Region>
+void AllowList::create(const std::filesystem::path& path) {
+  if (is_cut_short<Region>(path)) remove_entry(path);
+  ino_t draft = 0;
+  const bool created = create_region<Region>(path, [&](ino_t inode) {
+    draft = inode;
+    add(inode);
+  });
+  if (!created && draft != 0) replace(draft, 0);  // Another process was quicker.
+}
+
+template <class Region>
+void AllowList::accept(const platform::Mapping& file) {
+  const transport::RegionHeader& header = file.as<Region>().header;
+  // Any guest could forge another release's header in the ring, but only its own in its region.
+  const bool foreign = std::is_same_v<Region, transport::GuestRegion> && from_another_release<Region>(header);
+  std::error_code gone;
+  const std::size_t size = std::filesystem::file_size(file.path(), gone);
+  const bool ring = std::is_same_v<Region, transport::RingRegion>;
+  // The libvirt hook and `provision` list nothing, but no other ring has the size of theirs.
+  const bool known = (ring && size == transport::kRingDeviceSize) ||
+                     ((size == transport::kRegionSize || size == kPmemFileSize) && cover(name_of(file)));
+  if (foreign || !(cover(file.inode()) || known)) check_header<Region>(header, file.path());
+  enter(file);
+  if (ring) return;
+  file.as<Region>().header.home_folder = identity_of_folder(file.path().parent_path());
+  file.as<Region>().header.home_file = name_of(file);
+}
+
+void AllowList::enter(const platform::Mapping& file) {
+  add(file.inode());
+  add(name_of(file));
+}
+
+void AllowList::forget(const platform::Mapping& file) {
+  replace(file.inode(), 0);
+  if (std::error_code gone; !std::filesystem::exists(file.path(), gone)) replace(name_of(file), 0);
+}
+
+bool AllowList::cover(ino_t inode) const {
+  const auto& record = file_.as<AllowedFiles>();
+  return record.version.load() == transport::kRegionVersion &&
+         std::ranges::any_of(record.inodes, [inode](const auto& entry) { return entry == inode; });
+}
+
+void AllowList::add(ino_t inode) {
+  if (access_ == Access::kRead || cover(inode)) return;
+  auto& record = file_.as<AllowedFiles>();
+  if (record.version.exchange(transport::kRegionVersion) != transport::kRegionVersion) {
+    for (auto& entry : record.inodes) entry = 0;
+  }
+  // A full record is mostly of files that were deleted while no daemon ran.
+  if (!replace(0, inode)) record.inodes[inode % record.inodes.size()] = inode;
+}
+
+bool AllowList::replace(ino_t before, ino_t after) {
+  return access_ == Access::kWrite && std::ranges::any_of(file_.as<AllowedFiles>().inodes, [&](auto& entry) {
+           std::uint64_t expected = before;
+           return entry.load() == before && entry.compare_exchange_strong(expected, after);
+         });
+}
+
+template void AllowList::create<transport::RingRegion>(const std::filesystem::path&);
+template void AllowList::create<transport::GuestRegion>(const std::filesystem::path&);
+template void AllowList::accept<transport::RingRegion>(const platform::Mapping&);
+template void AllowList::accept<transport::GuestRegion>(const platform::Mapping&);
+
+}  // namespace cotime::regions

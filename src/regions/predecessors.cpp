@@ -1,0 +1,227 @@
+#include "regions/predecessors.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "platform/process_search.h"
+#include "regions/mapping_scan.h"
+#include "regions/ownership.h"
+#include "regions/regions.h"
+#include "transport/identity.h"
+
+namespace cotime::regions {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::Descriptor;
+using platform::FileId;
+using platform::id_of;
+
+bool shares_our_mounts(pid_t process) {
+  std::error_code gone;
+  return fs::read_symlink(platform::proc_folder(process) / "ns/mnt", gone) ==
+         fs::read_symlink("/proc/self/ns/mnt", gone);
+}
+
+// Whether that file system is mounted at the folder or above it, even if other mounts cover it.
+bool lies_under(const fs::path& folder, dev_t wanted, bool only_memory) {
+  std::ifstream mounts{"/proc/self/mountinfo"};
+  for (std::string line; std::getline(mounts, line);) {
+    std::istringstream fields{line};
+    std::string skipped;
+    std::string place;
+    const dev_t device = read_device(fields >> skipped >> skipped);
+    fields >> skipped >> place;
+    if (device == wanted && (folder / "").string().starts_with((fs::path{place} / "").string()) &&
+        (!only_memory || line.find(" - tmpfs ") != std::string::npos))
+      return true;
+  }
+  return false;
+}
+
+class Search {
+ public:
+  Search(const Sought& sought, const Reach& reach)
+      : sought_(sought),
+        reach_(reach),
+        folder_(fs::weakly_canonical(fs::absolute(sought.folder) / "entry").parent_path()),
+        daemon_(daemon_of(folder_).value_or(0)),
+        scan_(std::make_shared<const MappingScan>(sought, folder_)) {
+    list_present();
+  }
+
+  Predecessors run() {
+    Predecessors result;
+    const auto aliases = platform::Patience{platform::kSearchPatience}.await(
+        platform::run_detached([scan = scan_] { return scan->aliases(); }));
+    if (aliases && aliases->size() <= kMostFilesOfAUser) {
+      for (const Candidate& candidate : *aliases) examine(candidate);
+    } else {
+      result.unsearched.push_back(folder_.parent_path());
+    }
+
+    auto processes = platform::processes_by_real_user();
+    if (all_are_as_launched())
+      std::erase_if(processes, [](const auto& of) { return of.first != 0 && of.first != ::geteuid(); });
+    const auto look = [scan = scan_, present = present_, daemon = daemon_](pid_t process) {
+      return process == daemon ? std::vector<Candidate>{} : scan->mapped_by(process, present);
+    };
+    const auto search = platform::search_processes<Candidate>(processes, kMostFilesOfAUser, look);
+    for (const Candidate& candidate : search.found) {
+      if (candidate.guest.empty()) {
+        examine_if_moved(candidate);
+      } else {
+        examine(candidate);
+      }
+    }
+    for (const auto& unseen : search.unseen)
+      result.unsearched.push_back("the processes of user " + std::to_string(unseen.first));
+    result.found = std::move(found_);
+    return result;
+  }
+
+ private:
+  // Root's records then say which file each of these VMs has, so no other user can add anything.
+  [[nodiscard]] bool all_are_as_launched() const {
+    return sought_.guests &&
+           std::ranges::all_of(sought_.launched,
+                               [this](const FileId& file) { return present_.contains(file); }) &&
+           std::ranges::all_of(*sought_.guests, [this](const std::string& guest) {
+             return sought_.launched.contains(
+                 id_of(platform::cached_facts_of(guest_path(folder_, guest), AT_SYMLINK_NOFOLLOW)));
+           });
+  }
+
+  // A clone opens its own region by its original's alias, so no region that is in the folder is earlier.
+  void list_present() {
+    for (const fs::path& file : platform::entries_of(folder_)) {
+      if (file.filename().string().starts_with(kGuestPrefix))
+        present_.insert(id_of(platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW)));
+    }
+  }
+
+  [[nodiscard]] static bool has_its_name(const Candidate& candidate) {
+    return id_of(platform::cached_facts_of(candidate.name, AT_SYMLINK_NOFOLLOW)) == candidate.id;
+  }
+
+  // Whether the name means here what it means to the holder. `linked`: the file is known to have some name.
+  [[nodiscard]] bool is_from_here(const Candidate& candidate, bool linked) const {
+    if (sought_.launched.contains(candidate.id) || has_its_name(candidate)) return true;
+    const dev_t device = candidate.id.first;
+    // Even a process of ours may have been lent a container's region.
+    if (shares_our_mounts(candidate.holder))
+      return candidate.detached || device == scan_->device() || lies_under(folder_, device, false);
+    // A container's own folder may be any folder of ours, and the whole container may be on our disk.
+    return device == scan_->device() ? !linked : lies_under(folder_, device, true);
+  }
+
+  void examine(const Candidate& candidate) {
+    if (!present_.contains(candidate.id)) list_present();  // It may have been made since the search began.
+    if (present_.contains(candidate.id)) return;
+    auto known = std::ranges::find(found_, candidate.id, &Predecessor::id);
+    if (known == found_.end() || !known->reached) {
+      const std::optional<bool> reached = try_to_reach(candidate);
+      if (!reached) return;
+      if (known == found_.end()) known = found_.insert(known, {.guest = candidate.guest, .id = candidate.id});
+      known->reached = *reached;
+    }
+    if (candidate.holder != 0 && std::ranges::count(known->holders, candidate.holder) == 0)
+      known->holders.push_back(candidate.holder);
+  }
+
+  // The region or its folder may have been renamed, which only its header can show.
+  void examine_if_moved(Candidate candidate) try {
+    for (const fs::path& way : candidate.ways) {
+      const Descriptor place{::open(way.c_str(), O_PATH | O_CLOEXEC)};
+      if (place.get() < 0) continue;
+      const fs::path itself = platform::path_of(place);
+      const struct stat facts = platform::cached_facts_of(itself);
+      if (id_of(facts) != candidate.id || !S_ISREG(facts.st_mode) || !scan_->may_own(facts.st_uid, candidate))
+        return;
+      const auto home = home_file_in(Descriptor::open(itself, O_RDONLY | O_NONBLOCK), folder_identity_);
+      if (!home || !shares_our_mounts(candidate.holder)) return;
+      // A container's daemon may know its own folder by our folder's path.
+      if (daemon_of(candidate.name.parent_path()).value_or(daemon_) != daemon_) return;
+      candidate.guest = guest_at_home(*home, candidate.name.filename());
+      candidate.ways = {itself};
+      if (!candidate.guest.empty()) examine(candidate);
+      return;
+    }
+  } catch (const std::system_error&) {
+    return;  // It is another user's.
+  }
+
+  // Empty if that guest is not sought. One whose name is lost goes by its file's.
+  [[nodiscard]] std::string guest_at_home(std::uint64_t home_file, std::string file) const {
+    const auto is_home = [home_file](const std::string& guest) {
+      return transport::identity_of(std::string{kGuestPrefix} + guest) == home_file;
+    };
+    if (sought_.guests) {
+      const auto guest = std::ranges::find_if(*sought_.guests, is_home);
+      return guest == sought_.guests->end() ? "" : *guest;
+    }
+    for (const fs::path& entry : platform::entries_of(folder_)) {
+      if (transport::identity_of(entry.filename().native()) == home_file) file = entry.filename();
+    }
+    if (file.starts_with(kGuestPrefix)) file.erase(0, kGuestPrefix.size());
+    return is_guest_name(file) ? file : "unnamed";
+  }
+
+  // Empty if the file is no region of this folder's, or its holder has let go of it.
+  [[nodiscard]] std::optional<bool> try_to_reach(const Candidate& candidate) const {
+    bool forbidden = false;
+    for (const fs::path& way : candidate.ways) {
+      const Descriptor place{
+          ::open(way.c_str(), O_PATH | O_CLOEXEC | (candidate.holder == 0 ? O_NOFOLLOW : 0))};
+      if (place.get() < 0) {
+        forbidden = errno == EPERM || errno == EACCES;
+        continue;
+      }
+      const fs::path itself = platform::path_of(place);
+      const struct stat facts = platform::cached_facts_of(itself);
+      // Some file systems give /proc another device than they give stat().
+      if (facts.st_ino != candidate.id.second) continue;
+      if (!S_ISREG(facts.st_mode) || !scan_->may_own(facts.st_uid, candidate) ||
+          !is_from_here(candidate, facts.st_nlink > 0))
+        return std::nullopt;
+      return reach_if_region(candidate, itself, facts.st_nlink == 0 || has_its_name(candidate));
+    }
+    const bool judged = candidate.by_alias && has_its_name(candidate);
+    return forbidden && !judged && is_from_here(candidate, false) ? std::optional{false} : std::nullopt;
+  }
+
+  // A name that may be a lie proves nothing, so such a file must have a region's header.
+  [[nodiscard]] std::optional<bool> reach_if_region(const Candidate& candidate, const fs::path& file,
+                                                    bool name_is_true) const try {
+    const auto read_only = Descriptor::open(file, O_RDONLY | O_NONBLOCK);
+    if (name_is_true ? is_guest_region(read_only) : has_magic<transport::GuestRegion>(read_only)) {
+      reach_(candidate.guest, Descriptor::open(file, O_RDWR | O_NONBLOCK));
+      return true;
+    }
+    // A QEMU that finds no alias makes a file of zeros, which was never a region.
+    return name_is_true && !candidate.by_alias ? std::optional{false} : std::nullopt;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+
+  const Sought& sought_;
+  const Reach& reach_;
+  fs::path folder_;
+  std::uint64_t folder_identity_ = identity_of_folder(folder_);
+  pid_t daemon_;
+  std::shared_ptr<const MappingScan> scan_;
+  std::set<FileId> present_;
+  std::vector<Predecessor> found_;
+};
+
+}  // namespace
+
+Predecessors reach_predecessors(const Sought& sought, const Reach& reach) {
+  return Search(sought, reach).run();
+}
+
+}  // namespace cotime::regions

@@ -1,0 +1,47 @@
+// Finding the earlier files of regions, which guests may still map.
+//
+// A mapping outlives the file's name, so the search goes through /proc, and sees only this user's processes
+// unless it runs as root. But any user can show any file under any name there, and so can a container that
+// has a cotime of its own. So a name only makes a file worth a look: its owner and its file system decide.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "platform/file_facts.h"
+
+namespace cotime::regions {
+
+struct Sought {
+  std::filesystem::path folder;
+  std::optional<std::set<std::string>> guests;  // Every guest, present or not, if it is not given.
+  // What root's records of launches add: the guest that each other name was opened for, and the files made.
+  std::multimap<std::filesystem::path, std::string> aliases;
+  std::set<platform::FileId> launched;
+};
+
+struct Predecessor {
+  std::string guest;
+  platform::FileId id;
+  std::vector<pid_t> holders;  // Those that map it, except the daemon, which lets go by itself.
+  bool reached = false;
+};
+
+// Given each earlier file once, open for writing. It throws std::runtime_error if it cannot use the file.
+using Reach = std::function<void(const std::string& guest, const platform::Descriptor& file)>;
+
+struct Predecessors {
+  std::vector<Predecessor> found;
+  std::vector<std::string> unsearched;  // In words: what other users have made too slow to look through.
+};
+
+[[nodiscard]] Predecessors reach_predecessors(const Sought& sought, const Reach& reach);
+
+}  // namespace cotime::regions

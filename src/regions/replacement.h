@@ -1,0 +1,19 @@
+// Taking a guest's region out of use.
+//
+// A mapping outlives the file's name. A guest whose region has been deleted or replaced goes on watching the
+// old one, where no marker will ever arrive. So the old one is voided, which leaves its readers unbounded.
+#pragma once
+
+#include <filesystem>
+
+#include "transport/layout.h"
+
+namespace cotime::regions {
+
+// Ends every bound that rests on the region, and withdraws its launch.
+void void_region(transport::GuestRegion& region);
+
+// Voids the file, if it is a region, and deletes it. False if there was none.
+bool remove_region(const std::filesystem::path& path);
+
+}  // namespace cotime::regions
