@@ -1,1 +1,0 @@
-cotime_add_subfolders()
