@@ -20,7 +20,10 @@ The agent also waited for `last-page` twice, and SYNCED took 2.7 s. Silence now 
 
 **Cost.** The time since that entry is not added. So a clock that was ahead starts lower than its readers by the time that no agent ran, [as when the region is lost](handles-disagree-after-a-loss.md). Open handles stand at their marks.
 
-**Open again, for the upgrade from 0.5.0.** The [ceiling](../ceiling.md) replaced `PATH.last`, so an old page that is lost leaves nothing that the new agent reads. The tests went with that file, until a second reader missed them.
-A fix would take a floor from 0.5.0's `PATH.last`, as the upgrade does from its page. It has not been tried.
+**It came back, for the upgrade from 0.5.0.** The [ceiling](../ceiling.md) replaced `PATH.last`, so an old page that was lost left nothing that the new agent read. The tests went with that file, until a second reader missed them.
 
-**Tests.** `test_an_upgrade_after_a_lost_page_sets_no_clock_back` and the one after it, in tests/packaging/test_mixed_consent.py, are expected to fail.
+**Second fix.** With no old page, the agent takes the same three words from 0.5.0's `PATH.last`, or else from its `PATH.lost`. Those files name their boot, so neither the region nor the state folder is asked.
+It deletes both as soon as the new ceiling has its name. Left in place, they would hold up the next lost page too, after a consent had set the clock back.
+0.4.0's file names no boot and is not read, as 0.5.0 did not read it.
+
+**Tests.** `test_an_upgrade_after_a_lost_page_sets_no_clock_back` and the two after it, in tests/packaging/test_mixed_consent.py.

@@ -32,6 +32,13 @@ bool read_at(const platform::Descriptor& file, off_t offset, Part& part) {
   return ::pread(file.get(), &part, sizeof part, offset) == sizeof part;
 }
 
+std::optional<Reach> reach_of_entry(const platform::Descriptor& file, off_t first, std::uint64_t index) {
+  EntryWords entry{};
+  if (!read_at(file, first + static_cast<off_t>(index * sizeof entry), entry) || entry[kEpoch] == 0)
+    return std::nullopt;
+  return Reach{host_time(static_cast<std::int64_t>(entry[kStart])), entry[kEpoch], entry[kTimescale]};
+}
+
 // Release 0.5.0 has it in its agent's memory, of which it writes two copies in turn.
 bool holds_a_consent(const platform::Descriptor& page) {
   constexpr off_t kMemoryAt = 9472;
@@ -60,12 +67,21 @@ std::optional<Reach> end_earlier_page(const platform::Descriptor& page, const Pa
   head |= kMoved;
   if (::pwrite(page.get(), &head, sizeof head, kHeadAt) != sizeof head)
     throw_errno("cannot end the earlier page");
-  EntryWords entry{};
-  if (!read_at(page, kEntriesAt + static_cast<off_t>(head / 4 % kEntries * sizeof entry), entry) ||
-      header.counter_file != ours.counter_file || entry[kEpoch] == 0)
-    return std::nullopt;
-  return Reach{host_time(static_cast<std::int64_t>(entry[kStart])), entry[kEpoch], entry[kTimescale],
-               holds_a_consent(page)};
+  std::optional<Reach> reach = reach_of_entry(page, kEntriesAt, head / 4 % kEntries);
+  if (!reach || header.counter_file != ours.counter_file) return std::nullopt;
+  reach->consented = holds_a_consent(page);
+  return reach;
+}
+
+std::optional<Reach> reach_of_earlier_copy(const platform::Descriptor& copy, std::uint64_t label) {
+  struct {
+    std::uint64_t turn;  // Of the two entries that follow.
+    std::array<std::uint64_t, 4> before;
+    std::uint64_t label;
+    std::array<std::uint64_t, 2> after;
+  } header{};
+  if (!read_at(copy, 0, header) || header.label != label) return std::nullopt;
+  return reach_of_entry(copy, sizeof header, header.turn % 2);
 }
 
 }  // namespace cotime::clock

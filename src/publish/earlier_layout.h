@@ -1,6 +1,7 @@
 // The clock page of releases 0.3.0 to 0.5.0, which an upgrade ends.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -22,5 +23,13 @@ struct Reach {
 // Takes the bound from that page's readers for good. Empty unless it is such a page, has the boot and the
 // counter of `ours`, and has been set.
 std::optional<Reach> end_earlier_page(const platform::Descriptor& page, const PageHeader& ours);
+
+// Release 0.5.0 keeps a copy of its last entry beside the page. It moves that of a lost page to the second
+// name, until the next page is set.
+inline constexpr std::array kEarlierCopySuffixes{".last", ".lost"};
+
+// Empty unless the copy has been set, and has this `label`: the boot's name plus the counter file's number.
+[[nodiscard]] std::optional<Reach> reach_of_earlier_copy(const platform::Descriptor& copy,
+                                                         std::uint64_t label);
 
 }  // namespace cotime::clock

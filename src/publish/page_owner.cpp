@@ -141,6 +141,10 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note, Bequest& bequest) {
   HeldFolder folder{path_.parent_path()};
   std::optional<Reach> reach = end_earlier_page(open_in(folder, path_), header_);
   took_over_ = took_over_ || reach;
+  for (const char* const suffix : kEarlierCopySuffixes) {
+    if (!reach)
+      reach = reach_of_earlier_copy(open_in(folder, beside(path_, suffix)), boot_ + header_.counter_file);
+  }
   const fs::path path = beside(path_, kCeilingSuffix);
   Descriptor file = open_in(folder, path);
   if (file.get() < 0 || facts_of(file).st_size != sizeof(CeilingFile)) return reach;
@@ -236,6 +240,8 @@ void PageOwner::install(const Files& files) {
   const auto ceiling = folder.entry(beside(path_, kCeilingSuffix));
   if (!is_same_file(facts_of(ceiling), files.notes.ceiling_file))
     fs::rename(folder.entry(beside(path_, kDraftCeilingSuffix)), ceiling);
+  // Or they would hold the clock up again at a later loss, though a consent had set it back.
+  for (const char* const suffix : kEarlierCopySuffixes) ::unlink(folder.entry(beside(path_, suffix)).c_str());
   fs::rename(folder.entry(fs::path{path_} += kDraftSuffix), folder.entry(path_));
   named_ = files.notes.page_file;
 }

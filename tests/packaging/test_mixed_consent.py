@@ -12,7 +12,6 @@ import pytest
 from ailing_disk import hung, own_mounts  # noqa: F401
 from counter_file import CounterFile
 from image import PACKAGE_NAMES
-from known_bug import known_bug, the_bug
 from releases import RELEASES, needs_old_packages
 from rig import LIBRARIES, PREFIX, extract_packages, run, wait_for
 
@@ -247,18 +246,26 @@ def test_an_upgrade_sets_no_clock_back(plant, programs, lost):
     assert guest.waits_after_a_restart()
 
 
-@known_bug("upgrade-after-a-lost-page-starts-afresh")
 @pytest.mark.parametrize("lost", [["page"], ["page", "region"]], ids="_and_".join)
 def test_an_upgrade_after_a_lost_page_sets_no_clock_back(plant, programs, lost):
     guest = Guest(plant, programs, "old")
     guest.wait_in_an_outage()
     guest.lose(*lost)
-    waits = guest.waits_after_a_restart()
-    with the_bug():
-        assert waits
+    assert guest.waits_after_a_restart()
+    guest.consent("new", expect=0)
+    guest.lose("page")
+    assert not guest.waits_after_a_restart(), "the old clock holds up only the one that follows it"
 
 
-@known_bug("upgrade-after-a-lost-page-starts-afresh")
+def test_nor_does_one_after_an_old_agent_that_had_yet_to_set_its_next_page(plant, programs):
+    guest = Guest(plant, programs, "old")
+    guest.wait_in_an_outage()
+    guest.lose("page")
+    copy = Path(f"{plant.clock('press')}.last")
+    copy.write_bytes(bytes(copy.rename(copy.with_suffix(".lost")).stat().st_size))
+    assert guest.waits_after_a_restart()
+
+
 @pytest.mark.usefixtures("own_mounts")
 def test_nor_does_one_beside_a_state_disk_that_hangs(plant, programs):
     guest = Guest(plant, programs, "old")
@@ -266,8 +273,7 @@ def test_nor_does_one_beside_a_state_disk_that_hangs(plant, programs):
     guest.lose("page", "region")
     with hung(plant.folder / "press"):
         waits = guest.waits_after_a_restart()
-    with the_bug():
-        assert waits
+    assert waits
 
 
 def test_an_upgrade_keeps_a_consent_that_was_given_in_the_guest(plant, programs):
