@@ -7,8 +7,8 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
-#include "cli/region_paths.h"
 #include "cli/text.h"
+#include "platform/held_folder.h"
 #include "vm/attachment.h"
 #include "vm/definition_file.h"
 #include "vm/hypervisor.h"
@@ -125,7 +125,7 @@ int attach(const AttachArguments& arguments) {
   if (arguments.tsc_hz != 0 && (arguments.tsc_hz < kLeastHz || arguments.tsc_hz > kMostHz)) {
     throw BadInput(fmt::format("--tsc-hz must be from {} to {}", kLeastHz, kMostHz));
   }
-  vm::Attachment asked{.regions = canonical_folder(arguments.regions),
+  vm::Attachment asked{.regions = platform::honest_path(arguments.regions),
                        .may_change_epoch = arguments.may_change_epoch,
                        .tsc_hz = arguments.tsc_hz};
   if (!arguments.carrier.empty()) asked.carrier = vm::carrier_named(arguments.carrier);

@@ -1,19 +1,14 @@
 // cotime mark: raises guests' disruption markers. It writes straight to the regions, so it needs no daemon.
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
 #include "cli/commands.h"
-#include "cli/region_paths.h"
 #include "cli/text.h"
 #include "config/command_line.h"
-#include "regions/notify.h"
-#include "regions/regions.h"
-#include "regions/repair.h"
-#include "vm/marked_region.h"
-#include "vm/sought_guests.h"
+#include "platform/held_folder.h"
+#include "vm/marking.h"
 
 namespace cotime::cli {
 namespace {
@@ -24,15 +19,6 @@ struct MarkArguments {
   std::filesystem::path regions;
   bool json = false;
 };
-
-// Only root sees a VM's QEMU, but anybody may read its launch's record.
-void note_hidden_vms(const vm::SoughtGuests& guests, regions::Notified& told) {
-  for (const vm::LaunchRecord& launch : guests.launches()) {
-    if (::geteuid() != 0 && launch.has_lost_region() && !told.earlier_files.contains(launch.file()))
-      told.fail(kExitCheckFailed,
-                launch.guest + ": its VM's region has been deleted, and only root can reach it");
-  }
-}
 
 // The packaged daemon runs in the root folder. The regions' folder may have been deleted.
 bool names_folder(const std::filesystem::path& setting, const std::filesystem::path& folder) {
@@ -57,16 +43,9 @@ void note_other_folder(const std::filesystem::path& folder, bool found_nobody, r
 
 int mark(const Command& command, const MarkArguments& arguments) {
   if (arguments.all == !arguments.name.empty()) throw BadInput("give either a guest's name or --all");
-  const auto folder = canonical_folder(arguments.regions);
-  const vm::SoughtGuests guests(folder, arguments.all ? std::nullopt : std::optional{arguments.name});
-  std::map<std::string, std::uint64_t> markers;
-  const auto raise = [&](const std::string& guest, transport::GuestRegion& region) -> std::string {
-    const vm::Marked marked = vm::mark_region(region, folder);
-    markers[guest] = marked.marks;
-    return marked.shortfall;
-  };
-  regions::Notified told = regions::notify_guests(guests.sought(), raise);
-  note_hidden_vms(guests, told);
+  const auto folder = platform::honest_path(arguments.regions);
+  auto [told, markers] =
+      vm::mark_guests(folder, arguments.all ? std::nullopt : std::optional{arguments.name});
   if (arguments.all && markers.empty() && !is_directory(folder))
     told.fail(kExitBadInput, arguments.regions.string() + " is not a folder of regions");
   if (!command.given("--regions"))

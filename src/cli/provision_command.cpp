@@ -9,12 +9,12 @@
 #include "cli/commands.h"
 #include "cli/region_paths.h"
 #include "cli/text.h"
-#include "regions/notify.h"
+#include "platform/held_folder.h"
 #include "regions/replacement.h"
 #include "vm/alias.h"
 #include "vm/definition.h"
+#include "vm/marking.h"
 #include "vm/region_files.h"
-#include "vm/sought_guests.h"
 
 namespace cotime::cli {
 namespace {
@@ -84,7 +84,7 @@ void print_devices(const ProvisionArguments& arguments, const fs::path& region, 
 }
 
 int provision(const ProvisionArguments& arguments) {
-  const fs::path folder = canonical_folder(arguments.regions);
+  const fs::path folder = platform::honest_path(arguments.regions);
   if (arguments.remove) return remove_guest(arguments, existing_region(folder, arguments.name));
   const fs::path region = regions::guest_path(folder, arguments.name);
 
@@ -92,8 +92,7 @@ int provision(const ProvisionArguments& arguments) {
   const auto group = group_named(arguments.group);
   const auto ring_group = arguments.ring_group.empty() ? group : group_named(arguments.ring_group);
   vm::make_region(region, devices.carrier);
-  const int result =
-      regions::void_predecessors(vm::SoughtGuests(folder, arguments.name).sought()).report("cotime");
+  const int result = regions::void_predecessors(vm::sought_guests(folder, arguments.name)).report("cotime");
   devices.region = share(region, group);
   if (devices.carrier == regions::Carrier::kIvshmem) {
     const fs::path ring = regions::ring_path(region.parent_path());

@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "cli/region_paths.h"
 #include "platform/detached.h"
+#include "platform/held_folder.h"
+#include "regions/entries.h"
 #include "regions/regions.h"
 #include "vm/attached_vms.h"
 
@@ -15,7 +16,7 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 bool same_folder(const fs::path& one, const fs::path& other) {
-  return canonical_folder(one) == canonical_folder(other);
+  return platform::honest_path(one) == platform::honest_path(other);
 }
 
 }  // namespace

@@ -1,15 +1,15 @@
 #include "config/toml_file.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cctype>
-#include <cerrno>
 #include <cmath>
-#include <fstream>
 #include <numeric>
 
 #include "base/errors.h"
+#include "platform/whole_file.h"
 
 namespace cotime::config {
 namespace {
@@ -70,15 +70,14 @@ void require_shallow(std::string_view text, const std::string& origin) {
 
 }  // namespace
 
-std::string read_text(const std::filesystem::path& file) {
-  std::ifstream stream(file, std::ios::binary);
-  std::string text;
-  for (char letter = 0; text.size() <= kMaxFileBytes && stream.get(letter);) text += letter;
-  if (!stream.is_open() || stream.bad())
-    throw BadInput(fmt::format("{}: {}", file.string(), std::generic_category().message(errno)));
+std::string read_text(const std::filesystem::path& file) try {
+  std::string text =
+      platform::read_up_to(platform::Descriptor::open(file, O_RDONLY), kMaxFileBytes + 1, file);
   if (text.size() > kMaxFileBytes)
     throw BadInput(fmt::format("{}: larger than the limit of {} MiB", file.string(), kMaxFileBytes >> 20));
   return text;
+} catch (const std::system_error& error) {
+  throw BadInput(fmt::format("{}: {}", file.string(), error.code().message()));
 }
 
 toml::table parse_toml(std::string_view text, const std::string& origin) {

@@ -4,6 +4,7 @@
 
 #include "control/control.h"
 #include "control/wire.h"
+#include "platform/file_facts.h"
 
 namespace cotime::control {
 namespace {
@@ -11,8 +12,9 @@ namespace {
 // Only a connect() that blocks waits its turn at a full queue.
 std::error_code dial(Protocol::iostream& stream, const std::filesystem::path& path,
                      std::chrono::milliseconds timeout) try {
-  const ShortName name{path};
-  const Protocol::endpoint endpoint{name.str()};
+  // A socket's address holds only 107 bytes, and an open file has a short name.
+  const auto file = platform::Descriptor::open(path, O_PATH);
+  const Protocol::endpoint endpoint{platform::path_of(file).native()};
   boost::system::error_code error;
   if (stream.socket().close(error) || stream.socket().open(Protocol{}, error)) return error;
   const int socket = stream.socket().native_handle();

@@ -5,6 +5,7 @@
 
 #include "platform/detached.h"
 #include "platform/held_folder.h"
+#include "platform/whole_file.h"
 #include "regions/entries.h"
 #include "transport/checksummed.h"
 
@@ -34,11 +35,7 @@ bool write_note(const std::filesystem::path& file, const Note& note) try {
     return true;
   }
   const auto bytes = transport::Snapshot<Note>::of(note);
-  const auto draft = std::filesystem::path{file} += ".next";
-  if (!platform::write_in_held_folder(draft, {reinterpret_cast<const char*>(&bytes), sizeof bytes}))
-    return false;
-  const platform::HeldFolder folder{file.parent_path()};
-  std::filesystem::rename(folder.entry(draft), folder.entry(file));
+  platform::replace_file(file, {reinterpret_cast<const char*>(&bytes), sizeof bytes}, 0644);
   return true;
 } catch (const std::runtime_error&) {
   return false;

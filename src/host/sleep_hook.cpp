@@ -8,36 +8,24 @@
 #include "platform/instances.h"
 #include "platform/lost_pages.h"
 #include "platform/machine_watch.h"
-#include "regions/notify.h"
 #include "regions/regions.h"
-#include "regions/repair.h"
-#include "vm/marked_region.h"
-#include "vm/sought_guests.h"
+#include "vm/marking.h"
 
 namespace cotime::host {
-namespace {
-
-int tell_all(const std::filesystem::path& regions, const regions::Notify& tell) {
-  platform::survive_lost_pages();
-  const vm::SoughtGuests all(platform::honest_path(regions), std::nullopt);
-  return regions::notify_guests(all.sought(), tell).report("cotime-host");
-}
-
-}  // namespace
 
 int hold_alarms(const std::filesystem::path& regions) {
   const auto hold = [](const std::string& /*guest*/, transport::GuestRegion& region) {
     region.host_status.hold_alarm();
     return std::string{};
   };
-  return tell_all(regions, hold);
+  platform::survive_lost_pages();
+  return regions::notify_guests(vm::sought_guests(platform::honest_path(regions), {}), hold)
+      .report("cotime-host");
 }
 
 int mark_guests(const std::filesystem::path& regions) {
-  const auto raise = [&regions](const std::string& /*guest*/, transport::GuestRegion& region) {
-    return vm::mark_region(region, regions).shortfall;
-  };
-  return tell_all(regions, raise);
+  platform::survive_lost_pages();
+  return vm::mark_guests(platform::honest_path(regions), {}).outcome.report("cotime-host");
 }
 
 int run_sleep_hook(bool before, const std::filesystem::path& regions, const std::filesystem::path& settings) {

@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "platform/whole_file.h"
 
 namespace cotime::platform {
 namespace {
@@ -162,12 +163,7 @@ void set_socket_mode(const fs::path& socket, mode_t mode) {
 
 std::string read_in_held_folder(const fs::path& file, std::size_t most_bytes) {
   HeldFolder folder{file.parent_path()};
-  const auto opened = Descriptor::open(folder.plain_file(file), O_RDONLY);
-  std::string bytes(most_bytes, '\0');
-  const ssize_t size = ::read(opened.get(), bytes.data(), bytes.size());
-  if (size < 0) throw_errno("cannot read " + file.string());
-  bytes.resize(static_cast<std::size_t>(size));
-  return bytes;
+  return read_up_to(Descriptor::open(folder.plain_file(file), O_RDONLY), most_bytes, file);
 }
 
 fs::path honest_path(const fs::path& folder) {

@@ -16,10 +16,6 @@ constexpr int kPlainly = O_NOFOLLOW | O_NONBLOCK;
 
 }  // namespace
 
-Descriptor lock_as_owner(const std::filesystem::path& path, std::string_view role) {
-  return lock_as_owner(Descriptor::open(path, O_RDWR | kPlainly), path, role);
-}
-
 // A lock on an open file description survives the closing of the process's other descriptors, but records
 // no pid. So the pid is the length of the locked range.
 Descriptor lock_as_owner(Descriptor file, const std::filesystem::path& path, std::string_view role) {

@@ -13,7 +13,6 @@ namespace cotime::platform {
 
 // Holds the lock for as long as the result lives. Throws std::runtime_error, naming the owner, if another
 // `role` has it.
-[[nodiscard]] Descriptor lock_as_owner(const std::filesystem::path& path, std::string_view role);
 [[nodiscard]] Descriptor lock_as_owner(Descriptor file, const std::filesystem::path& path,
                                        std::string_view role);
 

@@ -19,6 +19,7 @@
 #include "platform/file_facts.h"
 #include "platform/held_folder.h"
 #include "platform/mapping.h"
+#include "platform/whole_file.h"
 
 namespace cotime::store {
 namespace {
@@ -242,11 +243,7 @@ void Database::checkpoint() {
 }
 
 Database::Imprint Database::imprint(const fs::path& file) {
-  const auto facts_of = [](const fs::path& path) {
-    struct stat facts{};
-    ::stat(path.c_str(), &facts);
-    return facts;
-  };
+  using platform::facts_of;
   const struct stat main = facts_of(file);
   return {main.st_ino, static_cast<std::uint64_t>(main.st_ctim.tv_sec),
           static_cast<std::uint64_t>(main.st_ctim.tv_nsec), facts_of(log_of(file)).st_ino,
@@ -262,14 +259,12 @@ void Database::flush_whole(const fs::path& file) {
 }
 
 std::string Database::bytes_of_log(const fs::path& file) {
-  constexpr off_t kMostBytes = off_t{16} << 20;  // Logs are emptied long before.
+  constexpr std::size_t kMostBytes = 16 << 20;  // Logs are emptied long before.
   const fs::path path = log_of(file);
   const platform::Descriptor log{::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC | link_rule(path))};
   if (log.get() < 0 && errno == ENOENT) return {};
   if (log.get() < 0) throw_errno(path.string());
-  std::string bytes(static_cast<std::size_t>(std::min(platform::facts_of(log).st_size, kMostBytes)), '\0');
-  if (::read(log.get(), bytes.data(), bytes.size()) < 0) throw_errno(path.string());
-  return bytes;
+  return platform::read_up_to(log, kMostBytes, path);
 }
 
 void Database::set_aside(const fs::path& file) {

@@ -4,11 +4,9 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <string>
-
 #include "base/errors.h"
 #include "base/random.h"
-#include "platform/descriptor.h"
+#include "platform/whole_file.h"
 #include "store/database.h"
 
 namespace cotime::store {
@@ -17,13 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = "calibration.deposit-";
-
-// False at the file's end.
-bool read_fully(const platform::Descriptor& file, void* bytes, unsigned char size, const fs::path& name) {
-  const ssize_t count = ::read(file.get(), bytes, size);
-  if (count < 0) throw_errno(name.string());
-  return count == size;
-}
+constexpr std::size_t kMostBytes = 64 << 20;  // A hundred times the records of a full host.
 
 }  // namespace
 
@@ -43,10 +35,11 @@ Deposits find_deposits(const fs::path& folder) {
         ::open(entry.path().c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)};
     if (opened.get() < 0 && errno == ENOENT) continue;  // It has just been taken in, or replaced.
     if (opened.get() < 0) throw_errno(entry.path().string());
-    for (unsigned char size = 0; read_fully(opened, &size, 1, entry) && size > 0;) {
-      std::string bytes(size, '\0');
-      if (!read_fully(opened, bytes.data(), size, entry)) break;
-      if (const auto record = decode(bytes)) found.records.push_back(*record);
+    const std::string bytes = platform::read_up_to(opened, kMostBytes, entry.path());
+    for (std::string_view rest = bytes; !rest.empty() && rest.front() != 0;) {
+      const std::string_view encoded = rest.substr(1, static_cast<unsigned char>(rest.front()));
+      if (const auto record = decode(encoded)) found.records.push_back(*record);
+      rest.remove_prefix(1 + encoded.size());
     }
     if (whole) found.files.push_back(entry.path());
   }
@@ -61,17 +54,7 @@ fs::path make_deposit(const fs::path& folder, std::span<const Record> records) {
     bytes += encoded;
   }
   fs::path path = folder / fmt::format("{}{:016x}", kPrefix, random_word());
-  const fs::path draft = folder / fmt::format(".{}", path.filename().string());
-  auto file = platform::Descriptor::open(draft, O_WRONLY | O_CREAT | O_EXCL, 0644);
-  errno = ENOSPC;  // What a short write means.
-  if (::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) || ::fsync(file.get()) != 0) {
-    const int error = errno;
-    ::unlink(draft.c_str());
-    errno = error;
-    throw_errno(draft.string());
-  }
-  file = {};  // Or it would pass for one that is still being written.
-  fs::rename(draft, path);
+  platform::replace_file(path, bytes, 0644, [](int draft) { return ::fsync(draft) == 0; });
   flush_folder_and_its_name(folder);
   return path;
 }

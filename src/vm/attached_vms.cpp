@@ -1,12 +1,6 @@
 #include "vm/attached_vms.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <array>
-
 #include "base/errors.h"
-#include "platform/descriptor.h"
 #include "regions/regions.h"
 #include "vm/definition.h"
 #include "vm/launch_record.h"
@@ -38,12 +32,8 @@ LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const P
 nlohmann::json agent_seen(const LaunchRecord& launch) try {
   using transport::GuestRegion;
   if (launch.guest.empty()) return nullptr;
-  const auto file = regions::open_entry(launch.region, platform::Access::kRead);
-  std::array<char, sizeof(GuestRegion::report)> report{};
-  const auto place =
-      static_cast<off_t>(regions::region_offset(launch.region) + offsetof(GuestRegion, report));
-  if (::pread(file.get(), report.data(), report.size(), place) != std::ssize(report)) return nullptr;
-  return report != decltype(report){};
+  const auto region = regions::map_unchecked<GuestRegion>(launch.region, platform::Access::kRead);
+  return region.as<GuestRegion>().report.checksum() != 0;
 } catch (const std::runtime_error&) {
   return nullptr;
 }

@@ -6,12 +6,12 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <array>
 #include <cstdio>
 #include <cstring>
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "platform/whole_file.h"
 
 namespace cotime::vm {
 namespace {
@@ -40,18 +40,14 @@ bool copy_attributes(const fs::path& from, int to) {
 
 }  // namespace
 
-Definition read_definition(const fs::path& file) {
-  const platform::Descriptor input{file == "-" ? ::dup(STDIN_FILENO)
-                                               : ::open(file.c_str(), O_RDONLY | O_CLOEXEC)};
-  std::string text;
-  std::array<char, 65536> piece{};
-  ssize_t length = -1;
-  while (input.get() >= 0 && (length = ::read(input.get(), piece.data(), piece.size())) > 0) {
-    text.append(piece.data(), static_cast<std::size_t>(length));
-    if (text.size() > kMostBytes) throw BadInput("it has more than 10 MiB, which libvirt does not take");
-  }
-  if (length < 0) throw BadInput(std::generic_category().message(errno));
+Definition read_definition(const fs::path& file) try {
+  const auto input =
+      file == "-" ? platform::Descriptor{::dup(STDIN_FILENO)} : platform::Descriptor::open(file, O_RDONLY);
+  const std::string text = platform::read_up_to(input, kMostBytes + 1, file);
+  if (text.size() > kMostBytes) throw BadInput("it has more than 10 MiB, which libvirt does not take");
   return Definition(text);
+} catch (const std::system_error& error) {
+  throw BadInput(error.code().message());
 }
 
 void write_definition(const fs::path& file, const Definition& definition) {
@@ -71,16 +67,10 @@ void write_definition(const fs::path& file, const Definition& definition) {
         "input and output");
   }
   const fs::path target = fs::canonical(file);
-  std::string draft = target.string() + ".XXXXXX";
-  const platform::Descriptor output{::mkostemp(draft.data(), O_CLOEXEC)};
-  if (output.get() >= 0 && ::write(output.get(), text.data(), text.size()) == std::ssize(text) &&
-      ::fchown(output.get(), facts.st_uid, facts.st_gid) == 0 && copy_attributes(target, output.get()) &&
-      ::fchmod(output.get(), facts.st_mode) == 0 && ::fsync(output.get()) == 0 &&
-      ::rename(draft.c_str(), target.c_str()) == 0)
-    return;
-  const int cause = errno;
-  if (output.get() >= 0) ::unlink(draft.c_str());
-  throw std::system_error(cause, std::generic_category(), "cannot rewrite " + target.string());
+  platform::replace_file(target, text, 0600, [&](int draft) {
+    return ::fchown(draft, facts.st_uid, facts.st_gid) == 0 && copy_attributes(target, draft) &&
+           ::fchmod(draft, facts.st_mode) == 0 && ::fsync(draft) == 0;
+  });
 }
 
 }  // namespace cotime::vm

@@ -141,7 +141,8 @@ class Launcher {
   }
 
   [[nodiscard]] bool is_launched(const fs::path& region) const {
-    return std::ranges::count(launches(places_), region, &LaunchRecord::region) != 0;
+    return std::ranges::any_of(launches_by_uuid(places_),
+                               [&](const auto& launch) { return launch.second.region == region; });
   }
 
   // No process has it open, and no other VM is about to.

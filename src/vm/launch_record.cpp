@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "base/errors.h"
 #include "platform/procfs.h"
+#include "platform/whole_file.h"
 #include "regions/entries.h"
 
 namespace cotime::vm {
@@ -33,10 +33,7 @@ bool LaunchRecord::has_lost_region() const {
 
 void replace_text(const fs::path& file, const std::string& text) {
   regions::create_folder(file.parent_path());
-  const fs::path draft = file.string() + ".new";
-  fs::remove(draft);
-  platform::create_whole(draft, text, text.size(), 0644);
-  fs::rename(draft, file);
+  platform::replace_file(file, text, 0644);
 }
 
 void write_launch(const Places& places, const std::string& uuid, const LaunchRecord& record) {
@@ -58,12 +55,6 @@ std::map<std::string, LaunchRecord> launches_by_uuid(const Places& places) {
     if (entry.extension() != ".json") continue;
     if (auto record = launch_of(entry.stem(), places)) records.emplace(entry.stem(), std::move(*record));
   }
-  return records;
-}
-
-std::vector<LaunchRecord> launches(const Places& places) {
-  std::vector<LaunchRecord> records;
-  for (auto& [uuid, record] : launches_by_uuid(places)) records.push_back(std::move(record));
   return records;
 }
 

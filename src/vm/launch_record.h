@@ -6,7 +6,6 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "platform/file_facts.h"
 #include "vm/places.h"
@@ -37,7 +36,6 @@ void forget_launch(const Places& places, const std::string& uuid);
 
 // Empty if the hook did not see this VM start, or its record is damaged.
 [[nodiscard]] std::optional<LaunchRecord> launch_of(const std::string& uuid, const Places& places = {});
-[[nodiscard]] std::vector<LaunchRecord> launches(const Places& places = {});
 [[nodiscard]] std::map<std::string, LaunchRecord> launches_by_uuid(const Places& places);
 
 // One word that no later process of the same pid has. Empty if there is no such process.

@@ -20,7 +20,7 @@ std::string this_host(const Places& places) {
 }
 
 void tell_running_guests(const Places& places, bool passed) {
-  for (const LaunchRecord& record : launches(places)) {
+  for (const auto& [uuid, record] : launches_by_uuid(places)) {
     if (!record.vouched || !std::filesystem::exists(record.region)) continue;
     const auto mapping =
         regions::map_unchecked<transport::GuestRegion>(record.region, platform::Access::kWrite);

@@ -10,6 +10,7 @@
 #include <functional>
 
 #include "platform/file_facts.h"
+#include "platform/procfs.h"
 #include "sim/disk/platter.h"
 #include "store/samples.h"
 #include "support/quiet_fork.h"
@@ -31,14 +32,21 @@ void take_step() {
 
 fs::path lasting_copy(const fs::path& entry) { return entry.parent_path() / ".lasting" / entry.filename(); }
 
+// Its draft's name is a dot, its own name, and a random end.
+std::string flushed_as_draft(const fs::path& deposit) {
+  const fs::path start = disk::flushed_copy((deposit.parent_path() / ".") += deposit.filename());
+  for (const fs::path& copy : platform::entries_of(start.parent_path())) {
+    if (copy.native().starts_with(start.native())) return disk::read_file(copy).value_or("");
+  }
+  return "";
+}
+
 void note_flush(const fs::path& flushed) {
   if (!fs::is_directory(flushed))
     return disk::write_file(disk::flushed_copy(flushed), disk::read_file(flushed));
   if (fs::exists(flushed / "state")) disk::write_file(lasting_copy(flushed / "state"), "");
-  for (const fs::path& deposit : find_deposits(flushed).files) {
-    const fs::path draft = (flushed / ".") += deposit.filename();
-    disk::write_file(lasting_copy(deposit), disk::read_file(disk::flushed_copy(draft)).value_or(""));
-  }
+  for (const fs::path& deposit : find_deposits(flushed).files)
+    disk::write_file(lasting_copy(deposit), flushed_as_draft(deposit));
 }
 
 class DepositPower : public testing::Test {
