@@ -109,7 +109,7 @@ void check_vcpus(const Options& options) {
 }
 
 CounterWatch::CounterWatch(const Options& options)
-    : machine_(suspend_notice(options)),
+    : machine_(suspend_notice(options), platform::MachineWatch::Cpus::kIgnored),
       in_vm_(options.regions.empty()),
       counter_{.pauses_are_marked = options.pauses_are_marked, .oscillator = options.sync.oscillator} {
   if (!options.regions.empty() && options.counter.empty())

@@ -38,7 +38,7 @@ ReferenceState trouble_in(const platform::MachineNews& news, bool new_timescale)
 Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t host_id)
     : suspend_notice_(suspend_notice(options.regions)),
       reference_(reference),
-      machine_(suspend_notice_),
+      machine_(suspend_notice_, platform::MachineWatch::Cpus::kWatched),
       timescale_(options, reference, host_id),
       counter_(options),
       accountant_(reference.steered(), reference.settable()) {}
@@ -52,8 +52,8 @@ bool Lookout::wait(const platform::StopSignal& stop, Nanos end, int also) const 
   return true;
 }
 
-void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
-  const platform::MachineNews news = machine_.look();
+void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet) {
+  const platform::MachineNews news = machine_.look(!folder_is_quiet);
   reference_.mend();
   const bool new_timescale = timescale_.update();
   if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");

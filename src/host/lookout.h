@@ -25,8 +25,9 @@ class Lookout {
   [[nodiscard]] bool wait(const platform::StopSignal& stop, Nanos end, int also) const;
   [[nodiscard]] bool stirred() const { return machine_.stirred(); }
 
-  // Tells the responders, `info` and each guest's HostStatus.
-  void look(records::HostInfo& info, const PortTable& port_table);
+  // Tells the responders, `info` and each guest's HostStatus. `folder_is_quiet`: since the last look, only
+  // guests' entries have changed in the folder of regions.
+  void look(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet = false);
 
   // Tells newcomers what the last look found.
   void welcome(std::span<const Member> newcomers);

@@ -32,11 +32,11 @@ void withdraw(const std::filesystem::path& notice) try {
 
 void announce_suspend(const std::filesystem::path& notice) { create_whole(notice, {}, 0, 0644); }
 
-MachineWatch::MachineWatch(std::filesystem::path suspend_notice)
+MachineWatch::MachineWatch(std::filesystem::path suspend_notice, Cpus cpus)
     : suspend_notice_(std::move(suspend_notice)),
-      device_events_(::open("/sys/kernel/uevent_seqnum", O_RDONLY | O_CLOEXEC)),
+      device_events_(cpus == Cpus::kWatched ? ::open("/sys/kernel/uevent_seqnum", O_RDONLY | O_CLOEXEC) : -1),
       device_events_seen_(words_of(device_events_)),
-      last_cpu_start_(last_cpu_start()),
+      last_cpu_start_(cpus == Cpus::kWatched ? last_cpu_start() : 0),
       last_{.sources = source_files_.read()},
       most_slept_(most_slept()) {}
 
@@ -46,7 +46,7 @@ bool MachineWatch::stirred() const {
          words_of(device_events_) != device_events_seen_;
 }
 
-MachineNews MachineWatch::look() {
+MachineNews MachineWatch::look(bool notice_may_have_come) {
   const Nanos most = most_slept();
   const bool slept = least_slept() > most_slept_;
   most_slept_ = slept ? most_slept() : most;
@@ -54,7 +54,8 @@ MachineNews MachineWatch::look() {
   if (slept) withdraw(suspend_notice_);
 
   MachineNews news{.sources = source_files_.read(),
-                   .suspending = std::filesystem::exists(suspend_notice_, ignored)};
+                   .suspending = (notice_may_have_come || last_.suspending) &&
+                                 std::filesystem::exists(suspend_notice_, ignored)};
   // A read that fails is no news.
   if (news.sources.current.empty() || news.sources.available.empty()) news.sources = last_.sources;
   news.source_changed = news.sources.current != last_.sources.current;

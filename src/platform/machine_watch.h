@@ -23,18 +23,23 @@ struct MachineNews {
 
 class MachineWatch {
  public:
-  explicit MachineWatch(std::filesystem::path suspend_notice);
+  // Only a host needs `cpu_started`, which costs a look at every CPU.
+  enum class Cpus { kIgnored, kWatched };
+  MachineWatch(std::filesystem::path suspend_notice, Cpus cpus);
 
   // False unless a look could find that the TSC has been withdrawn or a CPU started. It is much cheaper.
   [[nodiscard]] bool stirred() const;
 
   // Reads a few small files. Takes the notice away once the suspend has happened.
-  [[nodiscard]] MachineNews look();
+  //
+  // The search for a name that is not there waits for whoever is changing the folder, however long that one
+  // waits for a core. So a caller who knows that no notice has come since the last look should say so.
+  [[nodiscard]] MachineNews look(bool notice_may_have_come = true);
 
  private:
   std::filesystem::path suspend_notice_;
   ClockSourceFiles source_files_;
-  Descriptor device_events_;  // The kernel's count of them.
+  Descriptor device_events_;  // The kernel's count of them. Closed if CPUs are ignored.
   std::string device_events_seen_;
   std::uint64_t last_cpu_start_;
   MachineNews last_;

@@ -54,17 +54,21 @@ ino_t name_of(const platform::Mapping& file) {
 }  // namespace
 
 AllowList::AllowList(const std::filesystem::path& folder)
-    : access_(create_record(folder)), file_(map_record(daemon_lock_path(folder), access_)) {}
+    : access_(create_record(folder)),
+      file_(map_record(daemon_lock_path(folder), access_)),
+      folder_identity_(identity_of_folder(folder)) {}
 
 template <class Region>
 void AllowList::create(const std::filesystem::path& path) {
-  if (is_cut_short<Region>(path)) remove_entry(path);
-  ino_t draft = 0;
-  const bool created = create_region<Region>(path, [&](ino_t inode) {
-    draft = inode;
-    add(inode);
-  });
-  if (!created && draft != 0) replace(draft, 0);  // Another process was quicker.
+  const auto make = [&] {
+    ino_t draft = 0;
+    const bool created = create_region<Region>(path, [&](ino_t inode) { add(draft = inode); });
+    if (!created && draft != 0) replace(draft, 0);  // Another process was quicker.
+    return created;
+  };
+  if (make() || !is_cut_short<Region>(path)) return;
+  remove_entry(path);
+  make();
 }
 
 template <class Region>
@@ -81,7 +85,7 @@ void AllowList::accept(const platform::Mapping& file) {
   if (foreign || !(cover(file.inode()) || known)) check_header<Region>(header, file.path());
   enter(file);
   if (ring) return;
-  file.as<Region>().header.home_folder = identity_of_folder(file.path().parent_path());
+  file.as<Region>().header.home_folder = folder_identity_;
   file.as<Region>().header.home_file = name_of(file);
 }
 

@@ -43,6 +43,7 @@ class AllowList {
 
   platform::Access access_;
   platform::Mapping file_;
+  std::uint64_t folder_identity_;
 };
 
 }  // namespace cotime::regions

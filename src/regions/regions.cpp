@@ -131,8 +131,9 @@ bool is_cut_short(const std::filesystem::path& path) try {
   return false;
 }
 
+// It looks up no name in the folder: the search for a missing one waits for every guest that is joining.
 std::uint64_t identity_of_folder(const std::filesystem::path& folder) {
-  return transport::identity_of(weakly_canonical(absolute(folder / "entry")).parent_path().native());
+  return transport::identity_of((weakly_canonical(absolute(folder / ".")) / "entry").parent_path().native());
 }
 
 std::optional<std::uint64_t> home_file_in(const platform::Descriptor& file, std::uint64_t folder) {
