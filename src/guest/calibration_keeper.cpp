@@ -74,20 +74,27 @@ class CalibrationKeeper final : public Service {
     // The agent ticks when it finds a daemon. One that is slow to answer is short of CPU time, and polls by a
     // whole crowd would take more.
     const Nanos waited = Steady::now() - arrived_;
-    const bool starting = reconciler_.located() && !reconciler_.heard_both() && waited < kSilence;
+    const bool starting = reconciler_.located() && reconciler_.host_copy() == "unknown" && waited < kSilence;
     return starting ? std::clamp<Nanos>(waited, kStartingPoll, kIdlePeriod) : kIdlePeriod;
   }
 
  private:
   void keep_own_copy(store::Disk& disk) {
+    const auto first_check = Steady::now() + kQuietCheck;
     for (store::LocalStore local{context_.options.state};;) {
-      if (!local.loaded() && !disk.visit([&] { local.load(); })) return;
+      if (!disk.visit([&] { local.load(); })) return;
       Lock lock{mutex_};
       reconciler_.observe_own_disk(local.ledger(), std::nullopt);
       exchange();
       const std::vector<Record> wanted = reconciler_.for_own_disk();
       const bool changed = !is_tried(wanted);
+      const auto wait = std::chrono::ceil<std::chrono::milliseconds>(first_check - Steady::now());
+      const bool waits = wait > 0ms && can_wait(local.ledger(), wanted);
       lock.unlock();
+      if (waits) {
+        static_cast<void>(disk.rest(wait));
+        continue;
+      }
 
       std::optional<store::SyncResult> result;
       const auto sync = [&] {
@@ -110,6 +117,15 @@ class CalibrationKeeper final : public Service {
         if (!disk.visit([&] { stale = local.freshness().stale(); })) return;
       }
     }
+  }
+
+  // Checking and flushing what was found at the start costs half as much as the start itself, just when the
+  // neighbours that have booted too need the cores. So it waits until there is news, or somebody asks.
+  [[nodiscard]] bool can_wait(const store::Ledger& found, const std::vector<Record>& wanted) {
+    const auto is_news = [&](const Record& record) { return found.lacks(record); };
+    disk_is_needed_ |= found.all().empty() || std::ranges::any_of(wanted, is_news);
+    if (!disk_is_needed_) tried_ = wanted;
+    return !disk_is_needed_;
   }
 
   [[nodiscard]] bool is_tried(const std::vector<Record>& records) const {
@@ -199,6 +215,7 @@ class CalibrationKeeper final : public Service {
   }
 
   void await_both_copies(Lock& lock, Steady::time_point begun) {
+    if (!std::exchange(disk_is_needed_, true)) disk_.interrupt();
     await(lock, begun, "both copies to be read", [&] {
       if (reconciler_.host_copy() == "unknown" && silent_since(begun)) {
         throw std::runtime_error("the daemon does not answer, and its copy may be newer than the guest's");
@@ -313,6 +330,7 @@ class CalibrationKeeper final : public Service {
   std::uint64_t host_shortfalls_ = 0;
   Steady::time_point host_heard_ = Steady::now();
   std::uint64_t adopted_version_ = 0;
+  bool disk_is_needed_ = false;
   bool drafted_ = false;
   bool saving_ = false;
   std::deque<std::string> notes_;
