@@ -12,5 +12,7 @@ if(COTIME_STATIC_AGENT AND CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT COTIME_SAN
   target_compile_options(cotime_header_libraries PRIVATE -Os -fkeep-inline-functions -ffunction-sections -fdata-sections)
   target_link_libraries(cotime-guest PRIVATE $<TARGET_OBJECTS:cotime> cotime_library cotime_header_libraries)
   target_link_options(cotime-guest PRIVATE -static-libstdc++ LINKER:--as-needed,--gc-sections,-z,now)
+  # It needs none of our libraries, so the loader need not search our folders for the system's.
+  set_target_properties(cotime-guest PROPERTIES INSTALL_RPATH "" INSTALL_RPATH_USE_LINK_PATH ON BUILD_WITH_INSTALL_RPATH ON)
 endif()
 install(TARGETS cotime-guest)

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include "base/errors.h"
 #include "config/command_line.h"
@@ -172,6 +173,8 @@ int run(int argc, const char* const* argv) {
 }  // namespace cotime::guest
 
 int main(int argc, char** argv) {
+  // A heap for each short-lived thread costs more than its work. The timing thread allocates nothing.
+  ::mallopt(M_ARENA_MAX, 1);  // NOLINT(concurrency-mt-unsafe): there is no thread yet.
   cotime::platform::ignore_inherited_umask();
   cotime::platform::run_program("cotime-guest", [&] { return cotime::guest::run(argc, argv); });
 }
