@@ -8,7 +8,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
-#include <boost/container/static_vector.hpp>
 #include <csignal>
 #include <cstdlib>
 
@@ -27,6 +26,22 @@ constexpr Nanos kTurn = std::chrono::milliseconds{40};
 // Ends a sleep, and does nothing else. On a PREEMPT_RT kernel the timer of a normal thread is served by a
 // kernel thread, which is starved too.
 constexpr int kWakeSignal = SIGURG;
+
+// A controller of 100 Hz or more that sleeps at all has done so by then.
+constexpr Nanos kWaitForAGap = std::chrono::milliseconds{10};
+
+// With this much CPU time in each turn's length, a thread finishes a round within a few. A rescue would gain
+// it little, and hold up a controller for a whole round.
+constexpr Nanos kLeastProgress{50'000};
+
+// This is pthread_getcpuclockid(), for a thread's id.
+Nanos cpu_time_of(const Pulse& pulse) {
+  constexpr unsigned kOfOneThread = 6;
+  timespec used{};
+  const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(pulse.thread()) << 3 | kOfOneThread);
+  static_cast<void>(::clock_gettime(clock, &used));  // A thread that has ended gets no loan either.
+  return std::chrono::seconds{used.tv_sec} + Nanos{used.tv_nsec};
+}
 
 Pulse::Time rescue_time(const Pulse& pulse) {
   const Pulse::Time due = pulse.due();
@@ -104,27 +119,47 @@ Rescuer::Rescuer(const Pulses& pulses, int priority)
 
 Rescuer::~Rescuer() { stop_.ring(); }
 
-void Rescuer::run() const {
+void Rescuer::run() {
   ::prctl(PR_SET_NAME, "cotime-rescuer");
   // A thread that got nowhere in its turn may be waiting for a lock that another starved thread holds.
-  for (bool stuck = false; rest(std::max<Nanos>(next_look() - Steady::now(), kTurn));) stuck = rescue(stuck);
+  for (bool stuck = false; rest(std::max<Nanos>(next_look() - Steady::now(), kTurn));) {
+    stuck = rescue(stuck);
+    std::ranges::transform(pulses_.both(), cpu_times_.begin(),
+                           [](const Pulse* pulse) { return cpu_time_of(*pulse); });
+  }
 }
 
-// Returns whether a thread was overdue, and still is.
-bool Rescuer::rescue(bool with_all_threads) const {
+// Returns whether a thread was lent a priority, and is still overdue.
+bool Rescuer::rescue(bool with_all_threads) {
   const Pulse::Time began = Steady::now();
-  const auto overdue = [began](const Pulse* pulse) { return rescue_time(*pulse) <= began; };
-  if (std::ranges::none_of(pulses_.both(), overdue)) return false;
-
-  // One below this thread's, so that even a thread that spins for ever loses it again.
-  Loans loans(std::max(priority_ - 1, 1));
-  for (const Pulse* pulse : pulses_.both()) {
-    if (!overdue(pulse)) continue;
-    loans.lend(pulse->thread());
-    ::tgkill(::getpid(), pulse->thread(), kWakeSignal);
+  bool lent = false;
+  // The least priority gets the first place in a controller's next gap, and holds nobody up. The other is one
+  // below this thread's, so that even a thread that spins for ever loses it again.
+  for (const auto& [priority, time] :
+       {std::pair{1, kWaitForAGap}, std::pair{std::max(priority_ - 1, 1), kTurn}}) {
+    const auto threads = starved(began);
+    if (threads.empty()) break;
+    lent = true;
+    Loans loans(priority);
+    for (const pid_t thread : threads) {
+      loans.lend(thread);
+      ::tgkill(::getpid(), thread, kWakeSignal);
+    }
+    if (with_all_threads) loans.lend_to_all(threads_.get());
+    if (!rest(time)) return false;
   }
-  if (with_all_threads) loans.lend_to_all(threads_.get());
-  return rest(kTurn) && std::ranges::any_of(pulses_.both(), overdue);
+  return lent && std::ranges::any_of(pulses_.both(),
+                                     [began](const Pulse* pulse) { return rescue_time(*pulse) <= began; });
+}
+
+Rescuer::Threads Rescuer::starved(Pulse::Time now) const {
+  Threads threads;
+  for (std::size_t index = 0; const Pulse* pulse : pulses_.both()) {
+    const Nanos before = cpu_times_[index++];
+    if (rescue_time(*pulse) <= now && cpu_time_of(*pulse) - before < kLeastProgress)
+      threads.push_back(pulse->thread());
+  }
+  return threads;
 }
 
 // A thread that has not begun may do so at any moment.

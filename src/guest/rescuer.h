@@ -1,11 +1,13 @@
 // Gets the agent its turn beside a real-time task that never yields.
 //
 // The agent's threads run at normal priority, so they never preempt a controller that leaves them any time.
-// This one thread is real-time. It sleeps until another is overdue, and then lends that one real-time
-// priority for a short turn. journal/real-time-agent.md compares this with an agent that is always real-time.
+// This one thread is real-time. It sleeps until another is overdue and gets next to no CPU time, and then
+// lends that one real-time priority for a short turn. journal/real-time-agent.md compares this with an agent
+// that is always real-time.
 #pragma once
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <thread>
 
 #include "guest/pulse.h"
@@ -34,14 +36,18 @@ class Rescuer {
   ~Rescuer();
 
  private:
-  void run() const;
-  [[nodiscard]] bool rescue(bool with_all_threads) const;
+  using Threads = boost::container::static_vector<pid_t, 2>;
+
+  void run();
+  [[nodiscard]] bool rescue(bool with_all_threads);
+  [[nodiscard]] Threads starved(Pulse::Time now) const;
   [[nodiscard]] Pulse::Time next_look() const;
   [[nodiscard]] bool rest(Nanos time) const;
 
   const Pulses& pulses_;
   int priority_;
-  platform::Descriptor threads_;  // The folder that lists them.
+  std::array<Nanos, 2> cpu_times_{};  // Of the two threads, at the last look.
+  platform::Descriptor threads_;      // The folder that lists them.
   platform::Doorbell stop_;
   std::jthread thread_;
 };

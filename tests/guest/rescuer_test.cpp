@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <mutex>
+#include <utility>
 
 #include "platform/scheduling.h"
 
@@ -16,6 +17,8 @@ using Steady = std::chrono::steady_clock;
 
 // Shorter than the 950 ms after which a kernel may throttle the controller.
 constexpr Nanos kControllersRun = 600ms;
+
+constexpr int kControllers = 70;  // Their priority.
 
 bool become_real_time(int priority) {
   const sched_param wanted{priority};
@@ -41,7 +44,7 @@ class Rescue : public testing::Test {
   [[nodiscard]] bool control_until(const std::atomic<bool>& done) {
     bool in_time = false;
     on_the_core([&] {
-      ASSERT_TRUE(become_real_time(70));
+      ASSERT_TRUE(become_real_time(kControllers));
       controlling = true;
       for (const auto end = Steady::now() + kControllersRun; !done && Steady::now() < end;) {
       }
@@ -81,17 +84,33 @@ TEST_F(Rescue, ReachesAThreadThatWaitsForAStarvedThreadsLock) {
 
 TEST_F(Rescue, TakesThePriorityBackFromAThreadThatSpins) {
   std::atomic<bool> was_lent = false;
-  std::atomic<bool> taken_back = false;
-  on_the_core([&] {
+  std::atomic<bool> controller_ended = false;
+  const std::jthread timing = on_the_core([&] {
     const Rescuer rescuer(pulses, 99);  // Its thread has the same one core.
     pulses.timing.beat({});
-    for (const auto end = Steady::now() + kControllersRun; !taken_back && Steady::now() < end;) {
-      const bool lent = (::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO;
-      taken_back = was_lent && !lent;
-      was_lent = was_lent || lent;
+    while (platform::own_priority() <= kControllers && !controller_ended)
+      platform::sleep_for(kControllersRun);
+    was_lent = true;
+    for (const auto end = Steady::now() + kControllersRun; platform::own_priority() > 0;)
+      ASSERT_LT(Steady::now(), end);
+  });
+  while (pulses.timing.thread() == 0) std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(control_until(was_lent));
+  controller_ended = true;
+}
+
+TEST_F(Rescue, DoesNotLiftAThreadOverControllersIfItGetsItsCoreWithoutThat) {
+  const Rescuer rescuer(pulses, 99);
+  int lifts = 0;
+  on_the_core([&] {
+    pulses.timing.beat({});
+    bool was_lifted = false;
+    for (const auto end = Steady::now() + 2s; Steady::now() < end;) {
+      const bool lifted = platform::own_priority() > kControllers;
+      if (!std::exchange(was_lifted, lifted) && lifted) ++lifts;
     }
   }).join();
-  EXPECT_TRUE(taken_back);
+  EXPECT_LT(lifts, 10);  // Of 25 occasions. One is right where the machine's hypervisor has taken the core.
 }
 
 TEST_F(Rescue, LeavesAThreadAloneWhileItHasSlack) {
