@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/errors.h"
@@ -69,10 +70,10 @@ int run_on_schedule(const run::Schedule& schedule, const RunArguments& arguments
   if (!lack.empty())
     say_aside(fmt::format("cotime run: {}, so the program starts with its ticks untrusted\n", lack));
 
-  // Above the numbers that shell scripts and socket activation take for themselves.
-  constexpr int kLowestDescriptor = 100;
+  // Above the numbers that shell scripts and socket activation take for themselves, if `ulimit -n` allows.
+  const int lowest_descriptor = std::min(100, ::getdtablesize() - 1);
   const platform::Descriptor memory(::memfd_create(run::kLedgerName, MFD_ALLOW_SEALING | MFD_CLOEXEC));
-  const platform::Descriptor inherited(::fcntl(memory.get(), F_DUPFD, kLowestDescriptor));
+  const platform::Descriptor inherited(::fcntl(memory.get(), F_DUPFD, lowest_descriptor));
   if (inherited.get() < 0 || ::ftruncate(memory.get(), sizeof(run::Ledger)) != 0 ||
       ::fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) != 0)
     throw_errno("cannot make memory to share with the program");

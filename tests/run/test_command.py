@@ -56,6 +56,11 @@ def test_a_library_that_is_preloaded_already_stays_first(press):
         "libm.so.6", "libcotime-run.so"]
 
 
+def test_a_low_limit_on_descriptors_is_no_obstacle(press):
+    result = run("sh", "-c", 'ulimit -n 64 && exec "$@"', "sh", *wrapped(press, "echo", "started"))
+    assert result.stdout == "started\n" and "runs off the schedule" not in result.stderr
+
+
 def test_a_static_program_is_refused_and_behind_a_wrapper_reported_while_it_runs(press, tmp_path):
     static, script = tmp_path / "static", tmp_path / "script"
     run("cc", "-static", "-xc", "-", "-o", static, input="int pause(void); int main() { pause(); }")
