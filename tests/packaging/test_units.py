@@ -6,6 +6,7 @@ import time
 import pytest
 
 from image import Image
+from rig import daemon_command, wait_for
 from vm import Vm, provision
 
 
@@ -75,8 +76,9 @@ def test_what_the_packaged_agent_lends_cannot_be_opened_again_for_writing(image,
 
 
 def test_only_a_unit_that_asks_waits_for_the_clock(image, regions, start, tmp_path):
-    """No daemon serves this VM."""
+    """No daemon serves this VM at first."""
     vm = Vm(start, image, tmp_path, *provision(regions, "pmem"))
+    vm.sh("mkdir -p /etc/cotime; echo 'pauses_are_marked = true' >/etc/cotime/guest.toml")
     vm.sh("systemctl start cotime-guest")
     assert vm.show("cotime-wait", "UnitFileState") == "static"
     assert vm.show("cotime-wait", "ExecMainPID") == "0"
@@ -86,3 +88,11 @@ def test_only_a_unit_that_asks_waits_for_the_clock(image, regions, start, tmp_pa
           r"printf '[Service]\nExecStart=/bin/touch /run/moved\n' >>axis.service;"
           "systemctl daemon-reload; ! systemctl start axis && [ ! -e /run/moved ]")
     assert vm.show("cotime-wait", "ExecMainStatus") == "1"
+
+    vm.sh("sed -i s/=1/=300/ /etc/systemd/system/cotime-wait.service.d/limit.conf; systemctl daemon-reload;"
+          "systemctl start --no-block axis")
+    wait_for(lambda: vm.show("cotime-wait", "SubState") == "start", 120, "wait")
+    vm.sh("[ ! -e /run/moved ]")
+    start(daemon_command(regions, tmp_path))
+    wait_for(lambda: vm.attempt("sleep 1; [ -e /run/moved ]")[1] == 0, 240, "start of the waiting unit")
+    assert vm.show("cotime-wait", "Result") == "success"
