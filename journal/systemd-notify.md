@@ -25,6 +25,6 @@ This is the CPU time of `cotime-guest --version`, as the median of 200 runs, alt
 The first pair is probably noise. The others show about 1 ms, which is a quarter of what an agent's whole start is meant to cost. Loading it only under systemd would save that in tests, and never in a real guest.
 sd_notify also waits for ever on a full queue. The agent's watchdog would then kill a healthy agent because systemd was slow. So we keep our own.
 
-We meant to send `STOPPING=1` too. It is optional, and systemd 252 ignores `MAINPID=` from a unit that is stopping, on which the [herald](bugs/frozen-disk-hides-a-crash-from-systemd.md) depends. So it is not sent.
+We meant to send `STOPPING=1` too. It is optional, and systemd 252 ignores `MAINPID=` from a unit that is stopping, on which the [herald](bugs/frozen-disk-hides-a-crash-from-systemd.md) depends. So it is not sent. The herald has [gone since](bugs/frozen-disk-delays-a-stop.md#fix).
 
 tests/platform/supervisor_test.cpp and tests/host/test_hung_responder.py have the tests.

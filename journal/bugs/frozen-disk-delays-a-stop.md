@@ -19,11 +19,11 @@ docs/rollout.md promises SYNCED within 3 s of a hang, and an upgrade with no dro
 
 systemd 252 takes `MAINPID=` only from a unit that is starting, running or reloading. When systemd itself sent the signal, the unit is stopping by the time the herald speaks. So it waits for the old process through four states, for `TimeoutStopSec` in each. The agent's own watchdog kills it from inside the unit, which is why a hung agent is not affected.
 
-## Fix, for a hang
+## The first fix, for a hang alone
 
 The daemon's herald hears its signs of life too. After three quarters of `WatchdogSec` in silence it holds systemd's watchdog off, and at the whole it kills the daemon, while the unit still counts as running. systemd's watchdog remains for a herald that is held up as well, and then acts up to 0.75 s later.
 
-## Open
+## What failed for a stop
 
 A stop needs the herald to be the main process before it begins, or an `ExecStop=` that waits for the herald with a much shorter `TimeoutStopSec=`.
 
@@ -35,4 +35,41 @@ One trace has the herald's `WATCHDOG=trigger` in a healthy stop, since systemd t
 
 A short `TimeoutStopSec=` was weighed. A healthy program on a busy machine would be killed for a late extension.
 
-The test is marked `frozen-disk-delays-a-stop` in tests/packaging/test_unit_bugs.py.
+## Fix
+
+All of that worked around one fact: the task that waits for the disk was a thread of the program, so Linux could not report the program's end.
+[Disk work in a child process](frozen-disk-hides-a-crash-from-systemd.md) had been turned down, since it "needs a protocol for every file". That was a wrong guess. A child can share its parent's memory and still be a process of its own.
+
+Under systemd, each detached thread now starts such a child, `cotime-disk`, and waits for it. The child runs on the thread's stack and local storage, as after `vfork`, so the C library takes it for that thread. The kernel sends it `SIGKILL` when the thread ends.
+The program can always end, and systemd's own watchdog and stop work again. The herald is deleted, with its line, its watchdog and its change of the main process.
+
+These are the seconds until the unit was active again, in an emulated VM whose time is its count of instructions. Each has three runs in one boot.
+
+| | herald, thawed | now, thawed | herald, frozen | now, frozen |
+|---|---|---|---|---|
+| `systemctl restart` of the daemon | 0.35 to 0.37 | 0.34 to 0.36 | 8.93 to 9.16 | 0.35 to 0.38 |
+| ... of the agent | 0.32 to 0.36 | 0.32 to 0.35 | 9.95 to 9.99 | 1.52 to 1.55 |
+| either is killed | 0.27 to 0.28 | 0.27 to 0.28 | 0.48 to 0.49 | 0.27 to 0.28 |
+| the daemon hangs | 1.05 to 1.18 | **1.21 to 1.43** | 1.30 to 1.45 | 1.32 to 1.45 |
+| the agent hangs | 1.38 to 1.50 | 1.38 to 1.51 | 1.55 to 1.70 | 1.39 to 1.52 |
+
+One figure got worse, probably because systemd's timers may ring a quarter of a second late. Of the agent's 1.5 s, 1.2 are its own wait for its last writes.
+
+A child differs from a thread in these ways, each of which needed care:
+
+| difference | what is done |
+|---|---|
+| A parent that waits in `vfork` counts in the load average | The thread waits in a plain system call, with its signals blocked |
+| The rescuer lends a priority only to threads, but a starved child may hold their locks | The thread waits on a priority-inheriting futex that names the child, so the kernel passes the loan on |
+| It can be killed alone, with a lock in its hand | The program then aborts, and is restarted |
+| It shows the program's mappings in /proc, so `mark` would take it for the holder of a deleted region | The search leaves out processes of that name. One that takes the name hides only itself |
+| `getpid` gives its own id | The store asks for the program's, when it stops that for a new mount |
+| The journal would show its id on each line | The log keeps a plain thread if it goes to the journal, which is no disk |
+
+Outside systemd the work stays in threads. Nothing there waits for the end's report, and the simulator's pauses go by threads.
+
+These were weighed on paper: `KillMode=none`, which systemd has deprecated; and a thin parent as the main process, which changes the pid that operators signal.
+
+## Tests
+
+`test_the_daemon_is_back_in_time_after_a_hang_or_a_restart_beside_a_frozen_disk` is in tests/packaging/test_unit_bugs.py. tests/store/test_ailing_disks.py has `test_systemd_sees_a_crash_or_a_stop_while_the_disk_is_frozen`, and the tests of the child.

@@ -9,4 +9,4 @@
 **Fix.** It also polls a pidfd, which is readable once every thread has ended. A kernel before 5.3 has none, and the herald acts as it did there.
 Its last look, after it has made itself the main process, is still by the pid. systemd may by then ignore the program's own end.
 
-**Test.** `test_the_herald_reports_an_end_only_if_a_thread_hides_it`, in tests/host/test_hung_responder.py.
+**Since then** the herald has been [deleted](frozen-disk-delays-a-stop.md#fix), and its test with it.

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <list>
 #include <mutex>
 
@@ -43,7 +44,9 @@ class Logging::Sink final : public spdlog::sinks::base_sink<std::mutex>,
   void start_writer() {
     if (writer_.valid() || lines_.empty()) return;
     const BlockedSignals left_to_the_program;
-    writer_ = platform::run_detached([self = shared_from_this()] { self->write_lines(); });
+    // The journal is a socket, and would show another process's id on each line.
+    writer_ = platform::run_detached([self = shared_from_this()] { self->write_lines(); },
+                                     /*may_use_disk=*/std::getenv("JOURNAL_STREAM") == nullptr);
   }
 
   // Not through stdio, whose lock a blocked write would keep from exit().

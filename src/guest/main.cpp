@@ -7,9 +7,9 @@
 #include "guest/agent.h"
 #include "guest/counter_watch.h"
 #include "guest/watchdog.h"
+#include "platform/detached.h"
 #include "platform/program.h"
 #include "platform/socket_address.h"
-#include "platform/supervisor.h"
 #include "regions/entries.h"
 #include "regions/regions.h"
 
@@ -162,7 +162,7 @@ int run(int argc, const char* const* argv) {
   // It forks, so it comes before any thread.
   std::optional<Watchdog> watchdog;
   if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::seconds{1});
-  platform::start_herald();
+  platform::detach_into_processes();
   const config::Logging logging("cotime-guest");
   Pulses unwatched;
   run_agent(options, watchdog ? watchdog->pulses() : unwatched);

@@ -184,7 +184,6 @@ void run_daemon(const Options& options) {
     heartbeats = beats;
     due = read_clock(CLOCK_MONOTONIC) + period();
   }
-  platform::end_signs_of_life();
 }
 
 }  // namespace cotime::host

@@ -8,9 +8,9 @@
 #include "host/mover.h"
 #include "host/reference.h"
 #include "host/sleep_hook.h"
+#include "platform/detached.h"
 #include "platform/program.h"
 #include "platform/scheduling.h"
-#include "platform/supervisor.h"
 
 namespace cotime::host {
 namespace {
@@ -76,7 +76,7 @@ int run(int argc, const char* const* argv) {
   }
   check(*origins, options);
   const Mover mover;
-  platform::start_herald(platform::supervisor_period());
+  platform::detach_into_processes();
   const config::Logging logging("cotime-host");
   run_daemon(options);
   return kExitFine;

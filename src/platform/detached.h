@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <functional>
 #include <future>
 #include <optional>
 #include <system_error>
@@ -15,20 +16,27 @@
 
 namespace cotime::platform {
 
+// Linux reports a program's end only when its last thread has gone, and no signal ends a wait for a frozen
+// disk. So after this call, if systemd waits for that report, each detached thread hands its work to a
+// process that shares the program's memory and dies with it. Call it before any thread.
+void detach_into_processes();
+void run_apart(const std::function<void()>& work);  // For run_detached().
+[[nodiscard]] pid_t program_id();                   // In detached work, getpid() may give another.
+
 // `work` must own all that it uses, and no descriptor can pass in or out. The result is not valid() if no
 // thread can be had now.
 template <class Work>
-[[nodiscard]] std::future<std::invoke_result_t<Work>> run_detached(Work work) {
+[[nodiscard]] std::future<std::invoke_result_t<Work>> run_detached(Work work, bool may_use_disk = true) {
   std::packaged_task<std::invoke_result_t<Work>()> task(std::move(work));
   auto result = task.get_future();
   try {
     // A thread that waits for a disk outlives even SIGKILL, and would keep the process's locks and sockets
     // from its successor. So it gives up all descriptors but the standard three, unless the kernel refuses.
-    std::thread([task = std::move(task)]() mutable {
+    std::thread([task = std::move(task), may_use_disk]() mutable {
 #ifndef __SANITIZE_THREAD__  // Which would take equal numbers in two threads for one descriptor.
       ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
 #endif
-      task();
+      may_use_disk ? run_apart(std::ref(task)) : task();
     }).detach();
   } catch (const std::system_error&) {
     return {};

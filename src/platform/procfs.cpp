@@ -36,6 +36,7 @@ std::map<uid_t, std::vector<pid_t>> processes_by_real_user() {
   for (const pid_t process : all_processes()) {
     std::ifstream status{proc_folder(process) / "status"};
     for (std::string line; std::getline(status, line);) {
+      if (line.starts_with("Name:") && line.ends_with(kDetachedProcess)) break;
       if (!line.starts_with("Uid:")) continue;
       processes[static_cast<uid_t>(std::stoul(line.substr(4)))].push_back(process);
       break;

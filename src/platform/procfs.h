@@ -14,6 +14,8 @@ namespace cotime::platform {
 [[nodiscard]] std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder);
 
 [[nodiscard]] std::vector<pid_t> all_processes();
+// Without those of this name, which only share another's memory: see detached.h.
+constexpr const char* kDetachedProcess = "cotime-disk";
 [[nodiscard]] std::map<uid_t, std::vector<pid_t>> processes_by_real_user();
 [[nodiscard]] std::filesystem::path proc_folder(pid_t process);
 

@@ -18,14 +18,6 @@ void notify_supervisor(std::string_view state);
 
 // For systemd's watchdog.
 void send_sign_of_life();
-void end_signs_of_life();  // Before a stop, which may take longer than their period.
-
-// Linux reports a process's end only when its last thread has gone, and one that waits for a disk may stay
-// for good. Under systemd this starts a herald: a process that then becomes the unit's main one and is
-// killed, so that the unit is restarted. Call it after any other fork, and before any thread.
-//
-// Given supervisor_period(), the herald also kills this process when its signs of life cease.
-void start_herald(std::optional<Nanos> period = {});
 
 // True if systemd made the folder for this process, and it has been deleted or replaced since. The sandbox
 // then allows no writing there until the next start.

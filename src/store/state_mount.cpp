@@ -12,6 +12,7 @@
 #include <fstream>
 #include <string>
 
+#include "platform/detached.h"
 #include "platform/file_facts.h"
 
 namespace cotime::store {
@@ -92,7 +93,7 @@ void StateMount::restart_if_lost() {
   first_obstacle_ = Obstacle::kNone;
   spdlog::warn("{} was replaced, deleted or mended; stopping, so that systemd mounts it afresh",
                folder_.string());
-  ::kill(::getpid(), SIGTERM);
+  ::kill(platform::program_id(), SIGTERM);
 }
 
 }  // namespace cotime::store

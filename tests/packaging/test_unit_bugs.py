@@ -7,7 +7,6 @@ import shlex
 import pytest
 
 from image import Image
-from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from rig import SOURCE, daemon_command, run, wait_for
 from vm import Vm, provision
@@ -65,6 +64,11 @@ def restarts(vm, unit, seconds):
     return vm.show(unit, "ActiveState") == "active" and vm.show(unit, "MainPID") != pid
 
 
+def waits_for_the_disk(vm, unit):
+    children = f"$(grep -ls '^PPid:.{vm.show(unit, 'MainPID')}$' /proc/[0-9]*/status)"
+    return vm.attempt(f"grep -qs '^State:.D' {children}")[1] == 0
+
+
 def test_both_units_restart_their_programs_while_the_disk_is_frozen(image, regions, start, tmp_path):
     run("mkfs.ext4", "-q", tmp_path / "disk", "32M")
     vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *COUNTED,
@@ -79,7 +83,7 @@ def test_both_units_restart_their_programs_while_the_disk_is_frozen(image, regio
           "touch /var/lib/cotime/calibration.db; fsfreeze --freeze /var")
     for unit in "cotime-guest", "cotime-host":
         vm.sh(f"timeout 5 systemctl start {unit} && sleep 3")
-        vm.sh(f"grep -q '^State:.D' /proc/{vm.show(unit, 'MainPID')}/task/*/status")
+        assert waits_for_the_disk(vm, unit)
         for _ in range(2):
             assert restarts(vm, unit, 2.5), vm.sh(f"journalctl -u {unit} -n 20")
 
@@ -103,7 +107,6 @@ def vm_with_disk(image, regions, start, tmp_path):
     return vm
 
 
-@known_bug("frozen-disk-delays-a-stop")
 def test_the_daemon_is_back_in_time_after_a_hang_or_a_restart_beside_a_frozen_disk(vm_with_disk):
     def comes_back(fault):
         pid = vm.show("cotime-host", "MainPID")
@@ -117,14 +120,10 @@ def test_the_daemon_is_back_in_time_after_a_hang_or_a_restart_beside_a_frozen_di
     assert all(map(comes_back, faults))
     vm.sh("systemctl stop cotime-host; rm -rf /var/lib/cotime-host/*; fsfreeze --freeze /var")
     vm.sh("systemctl start cotime-host && cotime provision lathe")
-    came_back = []
     for fault in faults:
-        vm.sh(f"sleep 3; grep -q '^State:.D' /proc/{vm.show('cotime-host', 'MainPID')}/task/*/status")
-        came_back.append(comes_back(fault))
-    after_hang, after_restart = came_back
-    assert after_hang
-    with the_bug():
-        assert after_restart
+        vm.sh("sleep 3")
+        assert waits_for_the_disk(vm, "cotime-host")
+        assert comes_back(fault), vm.sh("journalctl -u cotime-host -n 20")
 
 
 def test_the_agents_unit_starts_beside_a_disk_that_fails_or_is_missing(vm_with_disk):

@@ -49,7 +49,7 @@ class Supervisor : public testing::Test {
   ScratchFolder scratch;
   Descriptor listener;
   std::string own_pid = std::to_string(::getpid());
-  std::string sign_of_life = "WATCHDOG=1\nMAINPID=" + own_pid;
+  std::string sign_of_life = "WATCHDOG=1";
 };
 
 TEST_F(Supervisor, IsReachedByAPathOrAnAbstractName) {

@@ -3,14 +3,17 @@
 import contextlib
 import json
 import os
+import select
 import shutil
-import socket
+import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from ailing_disk import broken, frozen, full, hung, mounted, own_mounts  # noqa: F401
-from rig import PREFIX, cotime, run, wait_for
+from prerequisites import require
+from rig import PREFIX, cotime, of_each_thread, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("own_mounts", "short_holdover")
 
@@ -108,6 +111,10 @@ def test_a_disk_that_stops_answering_is_called_failing_until_it_answers(plant, s
     wait_for(lambda: ask(plant, "calibration", "show").get(key) == "ok", 15, "recovery")
 
 
+def supervised(plant):
+    return {**os.environ, "NOTIFY_SOCKET": str(plant.folder / "notify")}
+
+
 @contextlib.contextmanager
 def as_units(plant, side, moved=False):
     """systemd gives a writable mount in a read-only tree. Yields the program, and its folder as it sees it
@@ -116,7 +123,7 @@ def as_units(plant, side, moved=False):
     (outside / side).mkdir(parents=True)
     with mounted(inside, "--bind", "-o", "ro", outside), mounted(inside / side, "--bind", outside / side):
         named = plant.folder if moved else inside / side
-        units = {"host": None, "press": None, side: {**os.environ, "STATE_DIRECTORY": str(named)}}
+        units = {"host": None, "press": None, side: {**supervised(plant), "STATE_DIRECTORY": str(named)}}
         states = {"host": plant.folder / "host", "press": plant.folder / "press", side: f"{inside / side}/"}
         plant.start_daemon(env=units["host"], state=states["host"])
         plant.boot("press", env=units["press"], state=states["press"])
@@ -166,21 +173,62 @@ def test_a_disk_that_gives_errors_stops_no_program(plant):
         assert program.poll() is None and is_synced(plant)
 
 
-def test_systemd_is_told_of_a_crash_while_the_disk_is_frozen(plant):
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as supervisor, frozen(plant.folder / "press"):
-        supervisor.bind(str(plant.folder / "notify"))
-        supervisor.settimeout(RECOVERY_S)
+@pytest.mark.parametrize("ending, status", [(signal.SIGKILL, -signal.SIGKILL), (signal.SIGTERM, 0)])
+def test_systemd_sees_a_crash_or_a_stop_while_the_disk_is_frozen(plant, ending, status):
+    with frozen(plant.folder / "press"):
         plant.start_daemon()
-        plant.start_agent("press", env={**WATCHED, "NOTIFY_SOCKET": supervisor.getsockname()})
-        agent = plant.agents["press"]
-        wait_for(lambda: supervisor.recv(64) and "calibration" in ask(plant, "status").get("shortfalls", []),
-                 20, "hung write")
-        agent.kill()
-        while (said := supervisor.recv(64).decode()).startswith(("READY=", "WATCHDOG=1")):
-            pass
-        assert said.startswith("MAINPID=") and said != f"MAINPID={agent.pid}"
-        assert supervisor.recv(64) == b"WATCHDOG=trigger"
-        assert agent.poll() is None
+        plant.start_agent("press", env=supervised(plant) | WATCHED)
+        wait_for(lambda: "calibration" in ask(plant, "status").get("shortfalls", []), 20, "hung write")
+        plant.agents["press"].send_signal(ending)
+        assert plant.agents["press"].wait(RECOVERY_S) == status
+
+
+@pytest.fixture
+def keeper(plant):
+    """The agent's process for calibration. Those for other files come and go."""
+    def only_child():
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                status = (process / "status").read_bytes()
+                if b"cotime-disk" in status and b"PPid:\t%d\n" % plant.agents["press"].pid in status:
+                    found.append(int(process.name))
+        return len(found) == 1 and found[0]
+
+    plant.start_daemon(env=supervised(plant))
+    plant.boot("press", env=supervised(plant))
+    wait_for(lambda: ask(plant, "calibration", "save"), 20, "save")
+    return wait_for(only_child, 60, "process for the disk")
+
+
+def test_a_disks_process_ends_with_its_program(plant, keeper):
+    with open(os.pidfd_open(keeper)) as ended:
+        plant.kill(plant.agents["press"])
+        assert select.select([ended], [], [], 20)[0]
+
+
+def test_a_program_ends_if_its_disks_process_is_killed(plant, keeper):
+    os.kill(keeper, signal.SIGKILL)
+    assert plant.agents["press"].wait(20) == -signal.SIGABRT
+
+
+def test_a_disks_process_gets_the_priority_that_the_programs_threads_are_lent(plant, keeper):
+    """It shares their locks, so it must not stay starved while they are rescued."""
+    require(subprocess.call(["chrt", "-f", "1", "true"]) == 0, "real-time priority")
+    for thread in of_each_thread(plant.agents["press"].pid, "comm"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setscheduler(thread, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+    wait_for(lambda: int(Path(f"/proc/{keeper}/stat").read_text().split()[17]) < 0, 20, "loan")
+
+
+def test_a_disks_process_does_not_pass_for_a_holder_of_a_deleted_region(plant, keeper):
+    agent = plant.agents["press"]
+    for program in plant.daemon, agent:
+        program.send_signal(signal.SIGSTOP)
+        os.waitpid(program.pid, os.WUNTRACED)
+    (plant.regions / "guest-press").unlink()
+    result = cotime("mark", "--all", "--regions", plant.regions)
+    assert f"process {agent.pid} has an earlier file" in result.stdout + result.stderr
 
 
 def test_a_guest_that_comes_and_goes_while_the_hosts_disk_hangs_is_logged(plant):
