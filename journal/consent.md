@@ -78,3 +78,4 @@ So it counts only if the agent's last report still waits for consent in the page
 
 What no rule can give: whoever deletes a consent's own file, or its whole folder, while no agent runs has taken the consent back. And a snapshot of a whole VM holds the consent that stood in it.
 A region that is copied before the agent has read a consent, and is put back with a ceiling of that time, is just what a second command writes.
+We looked again for one rule against all three. Each is the loss or the return of the very thing that stores a consent, so only storing none would do, which lost above.

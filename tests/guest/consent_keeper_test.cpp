@@ -56,7 +56,10 @@ class KeptConsents : public testing::Test {
     return found;
   }
 
-  void take_effect() { rig.set(HostTime{4000s}, clock::drawn_epoch(note().epoch, 1)); }
+  void take_effect() {
+    rig.set(HostTime{4000s}, clock::drawn_epoch(note().epoch, 1));
+    synchronizer->end_consent();
+  }
 
   [[nodiscard]] static std::string contents(const fs::path& file) {
     return {std::istreambuf_iterator<char>(std::ifstream(file).rdbuf()), {}};
@@ -153,6 +156,29 @@ TEST_F(KeptConsents, TheHostsThatComesDuringARoundIsNotAnsweredByIt) {
   static_cast<void>(begin_round());
   consent_on_host();
   keeper->end_round(note(), region.get());
+  EXPECT_TRUE(stands());
+}
+
+TEST_F(KeptConsents, TheHostsSecondDoesNotEndWithItsFirst) {
+  for (const bool dies : {false, true}) {
+    consent_on_host();
+    ASSERT_TRUE(begin_round().clock);
+    take_effect();
+    consent_on_host();
+    dies ? restart() : keeper->end_round(note(), region.get());
+    EXPECT_TRUE(stands());
+    EXPECT_FALSE(host_is_answered());
+    take_effect();
+    EXPECT_FALSE(stands());
+    EXPECT_TRUE(host_is_answered());
+  }
+}
+
+TEST_F(KeptConsents, AnEarlierHostsHoldsIfItNamesTheTimescaleThatTheAgentLastSaw) {
+  consent_on_host(false);
+  region->host_status.serve(kTimescale + 2, 0);
+  EXPECT_FALSE(stands());
+  region->host_status.followed_timescale = kTimescale;
   EXPECT_TRUE(stands());
 }
 
