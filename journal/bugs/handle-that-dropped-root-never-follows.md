@@ -8,10 +8,18 @@
 
 **Fix.** A read that is refused the region for want of permission asks the agent if its thread has only the filters that the program was started with. The manual already requires a sandbox to allow Unix sockets.
 
-**Open** for a filter that the program set itself before opening. Only a descriptor from the agent can give it the new region, and only a socket can carry one.
+**Left open at first** for a filter that the program set itself before opening. Only a descriptor from the agent can give it the new region, and only a socket can carry one.
 Take two such programs, whose filters differ only in whether they kill for a socket. A thread cannot read its own filter, so the library must treat them alike. If it ever opens a socket, at the opening or later, it kills the second, which runs well today. If it never does, the first cannot follow.
 Trying in a child only moves the question to `clone`. We chose unbounded HOLDOVER over death. Such a program must drop root before it opens the clock.
 
 The first fix changed its test to set the filter before an `exec`, which left this case with none.
 
-**Tests.** `test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page`, and `test_so_does_one_under_its_own_filter`, which is expected to fail, in tests/clock/test_hampered_readers.py.
+**Second fix.** That proof is about a new region, and we had applied it to a new page. A lost page leaves the region as it was, and the handle has it mapped. So a handle that may not ask keeps that mapping, if the region is claimed for the new page.
+The proof stands for a region that is replaced, which a VM's device never is.
+
+| option that lost | why |
+|---|---|
+| Map the region a second time, by `mremap` | A filter may kill for that call too |
+| Reach the region through a pointer in every read | Two more loads for every application. Such a handle takes the careful read instead |
+
+**Tests.** `test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page` and `test_so_does_one_under_its_own_filter`, in tests/clock/test_hampered_readers.py. `Confined.SuchAOneFollowsWhileItsRegionStaysAndSeesEveryMarker`.

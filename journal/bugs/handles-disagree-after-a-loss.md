@@ -21,9 +21,10 @@ One case is left that this does not cover. The page alone is deleted while the c
 In the next epoch one handle read 614 ms below another's last reading, once in 829 faults. A tester of the core then ran those losses by themselves, under a clock that stood 0.6 s ahead.
 With the agent stopped before it had replaced the page, a new handle read 0.8 s lower, in 2 runs of 2. None did if the agent had a second to replace it, or if `PATH.last` was kept.
 
-**Test.** `Order.ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent`, expected to fail. Both checkers report this bug by name, for the one epoch that such a loss began.
+**Test.** `Order.ANewHandleIsNotBelowAnOldOneThoughTheRegionIsLostToo`, expected to fail. Both checkers report this bug by name, for the one epoch that such a loss began.
 
 **Narrowed by the [ceiling](../ceiling.md).** A new clock starts no lower than the old ceiling or the old page, whichever is left: see [lost-files.md](../lost-files.md).
+With both lost, as when their folder is deleted, it starts from [the bequest in the region](../bequest.md). So what is left is just what the proof covers: no file that remains has seen the time that was read.
 
 **Widened by it for a while,** as the second reader of its tests found. A handle on lost files stands, where 0.5.0's ran on. If it looked for the new page before that had its name, it waited up to 20 ms to look again.
 Another handle could follow meanwhile, and read higher. So one deleted page under a running agent was enough, and both handles could be members.

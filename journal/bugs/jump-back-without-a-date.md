@@ -16,7 +16,13 @@
 Take two histories with no daemon. In one, 10 s pass after the last read of any member, the agent included, and an observer then reads SYNCED. In the other no time passes, and the counter leaps by 10 s. Both end in an undated marker.
 A member sees the same counter and the same files in each, so it gives the same time. To be in order in the first, it must be 10 s ahead in the second, and could not be SYNCED within 3 s. The cure is to make the observer a member.
 
-**A region that is cut short** may have hidden such a marker, so the new clock starts from the ceiling too. The simulator's judge held the next epoch to an observer's SYNCED readings, which the audit never did, and a run of random faults failed by 1.3 ms.
-With 16 guests and one cut, 13 runs of 20 failed, by 24 ms in one. None of 20 did when only members' readings counted. An observer's SYNCED reading now binds the others in its own epoch alone.
+**A region that is cut short** may have hidden such a marker, so the new clock started from the ceiling too. The simulator's judge held the next epoch to an observer's SYNCED readings, which the audit never did, and a run of random faults failed by 1.3 ms.
+With 16 guests and one cut, 13 runs of 20 failed, by 24 ms in one. None of 20 did when only members' readings counted. So the judge was loosened.
 
-A second reader checked that change. It matches what the ceiling promises after a loss, but it is looser than the cut needs: the judge no longer holds a new epoch to an observer when a dated marker comes with a lost page. And 0.5.0's judge held it to every reader.
+That was the wrong cure. 0.5.0's agent read the reference at such a handover, and that step had been deleted with the ties. It is back: the new clock starts above the reference, as it would at a dated marker.
+With the judge strict again, the same cut failed 3 runs of 6 without that step and none of 6 with it, in alternating runs. `Order.ACutRegionPutsNobodyBelowAnObserver` has the case.
+
+| option that lost, on paper | why |
+|---|---|
+| Trust the counter for up to half a second past the agent's last look | A short leap whose marker the cut erased would become a lead |
+| Name the new page only once the daemon has written its time into the new region | Handles would stand just as low meanwhile, and there may be no daemon |

@@ -41,5 +41,8 @@ A wrong stretch whose region was lost used to be reported if its question had to
 A copy beside the ceiling was turned down: members can write that file, and must have no say in a bound. The stamps still lose their bound.
 
 **Won back.** That reason was wrong. An inherited question gives no bound and takes back no stamp, so a member that forges one gains only a line in the log. The agent now writes the question beside the ceiling after each publication,
-with the page's claim, its markers and its scale. The rules are those of the fix above. What is still open is as in the table, with the ceiling in the place of `PATH.last`, and without the last two rows.
-`test_a_jump_is_found_wrong_though_page_and_ceiling_are_lost_with_no_agent` is expected to fail.
+with the page's claim, its markers and its scale. The rules are those of the fix above. 
+**Closed.** The question now lies [in the region](../bequest.md). It had only ever counted if the region was kept, so no other file is needed.
+The second and third rows of the table stay, and no design could close them. Take two histories with the same jump: in one it is marked, and every reading is right, and in the other it is not.
+Once the region is gone, or a later marker has come, all that is left is the same in both. A log that blames no right reading must be silent in both.
+`test_a_jump_is_found_wrong_though_a_file_is_lost_with_no_agent` now loses both files too.

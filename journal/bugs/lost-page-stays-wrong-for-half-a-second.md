@@ -16,13 +16,17 @@
 **Cause.** The next agent cannot flag a page that it cannot find. It can only change the region's claim, and a read looks at that only after a marker, or once its page has been silent for half a second.
 Until then the handle is as wrong as if no agent had come. A marked jump is not affected.
 
-**Open.** These were weighed against the code, and none was built.
+**Left open at first.** These were weighed against the code.
 
 | option | why not |
 |---|---|
 | Compare the claim in every read or conversion | A running agent changes it before its new page has a name, so right readings and stamps would lose their bound in each handover. A handle would have to follow first, which a SYNCED read does not try |
 | Have the next agent raise a marker once its clock is set | That would reach every handle, 0.4.0's too, and looks like the way to a fix. But it also disrupts the new page, and ends the question by which the stretch is found wrong. There was no time to test the order of readings through that |
 
-**Test.** `Damage.AHandleTakesNoBoundFromALostPageOnceTheNextAgentHasOne`, in tests/clock/damage_test.cpp, is expected to fail. It also holds the handle to the half second.
+**Narrowed by the [ceiling](../ceiling.md).** The next agent ends the old ceiling, which every read looks at. So it then took the loss of both files.
 
-**Narrowed by the [ceiling](../ceiling.md).** The next agent ends the old ceiling, which every read looks at. So this now takes the loss of both files. `Damage.AHandleTakesNoBoundFromLostFilesOnceTheNextAgentHasOne`, in tests/publish, is expected to fail.
+**Fix.** The second option, but sooner: the agent claims the region and changes the marker before it makes its first entry. That entry accounts for the marker, so the new page is not disrupted and its question stays open.
+The [bequest](../bequest.md) is what allows that. Without it the new page would have no time until an exchange, and handles would stand at the marker for as long as the daemon was away.
+If the region is lost too, [nothing can reach the handle](synced-on-lost-files.md).
+
+**Test.** `Damage.AHandleTakesNoBoundFromLostFilesOnceTheNextAgentHasStarted`, in tests/publish.

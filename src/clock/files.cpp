@@ -77,8 +77,9 @@ Files* reserve(const Files* earlier) {
   if (room == MAP_FAILED) return nullptr;
   auto* const files = static_cast<Files*>(room);
   if (platform::map_zeros_over(&files->ceiling_file, sizeof(Files) - sizeof(Page)) &&
-      platform::guard_against_loss(files, offsetof(Files, notes),
-                                   (new (&files->notes) Files::Notes{})->lost)) {
+      platform::guard_against_loss(
+          files, offsetof(Files, notes),
+          (new (&files->notes) Files::Notes{.region = files->region.data()})->lost)) {
     new (&files->handle) HandleState;
     return files;
   }
@@ -191,11 +192,25 @@ int Files::attach_ceiling(const char* path, Access access, std::span<const Descr
   return 0;
 }
 
+bool Files::share_markers(const Files& earlier) noexcept {
+  const Notes& theirs = earlier.notes;
+  if (earlier.claim().page != notes.header.claim || theirs.header.vmclock_file != notes.header.vmclock_file)
+    return false;
+  notes.region = theirs.region;
+  notes.region_file = theirs.region_file;
+  notes.region_is_device = theirs.region_is_device;
+  notes.shared.status = theirs.shared.status;
+  notes.shared.vmclock = theirs.shared.vmclock;
+  return true;
+}
+
 // A member that is still here may try a swap, so the zeros can be written.
-void Files::release() const noexcept {
+void Files::release(const Files& next) const noexcept {
   notes.lost = true;
-  platform::map_zeros_over(const_cast<Files*>(this), offsetof(Files, notes));
-  ::munlock(this, sizeof *this);
+  const bool shared = next.notes.region == region.data();
+  platform::map_zeros_over(const_cast<Files*>(this),
+                           shared ? offsetof(Files, region) : offsetof(Files, notes));
+  ::munlock(this, shared ? offsetof(Files, region) : sizeof *this);
 }
 
 }  // namespace cotime::clock

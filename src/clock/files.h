@@ -30,6 +30,7 @@ struct Files {
   struct Notes {
     Shared shared;                   // Its `lost` is the flag below.
     mutable std::atomic<bool> lost;  // Zeros have taken the place of a file that was cut short, for one.
+    std::byte* region = nullptr;     // These files' own, unless it is shared.
     platform::Access access = platform::Access::kRead;
     PageHeader header;  // As it was at the opening.
     std::span<const std::byte> counter_file;
@@ -54,17 +55,28 @@ struct Files {
   [[nodiscard]] int attach_ceiling(const char* path, platform::Access access,
                                    std::span<const platform::Descriptor> lent = {}) noexcept;
 
-  // Lets go of the files. Other threads may still be reading here, and find zeros.
-  void release() const noexcept;
+  // For a reader that may no longer open the region or vmclock. False unless `earlier` has the very same.
+  [[nodiscard]] bool share_markers(const Files& earlier) noexcept;
 
-  [[nodiscard]] const records::HostStatus& host_status() const {
+  // Lets go of the files, but for those that `next` shares. Other threads may still be reading here, and find
+  // zeros.
+  void release(const Files& next) const noexcept;
+
+  template <class Part>
+  [[nodiscard]] Part& in_region(std::size_t offset) const {
+    return *reinterpret_cast<Part*>(notes.region + offset);
+  }
+  [[nodiscard]] auto& host_status() const {
+    return in_region<records::HostStatus>(records::kHostStatusOffset);
+  }
+  [[nodiscard]] const auto& translations() const {
+    return in_region<transport::TranslationPage>(transport::kTranslationPageOffset);
+  }
+  [[nodiscard]] auto& claim() const { return in_region<records::Claim>(records::kClaimOffset); }
+
+  // The quick read spares itself a load. Where the markers are shared it finds zeros, and so gives way.
+  [[nodiscard]] const records::HostStatus& own_host_status() const {
     return *reinterpret_cast<const records::HostStatus*>(&region[records::kHostStatusOffset]);
-  }
-  [[nodiscard]] const transport::TranslationPage& translations() const {
-    return *reinterpret_cast<const transport::TranslationPage*>(&region[transport::kTranslationPageOffset]);
-  }
-  [[nodiscard]] records::Claim& claim() const {
-    return *reinterpret_cast<records::Claim*>(const_cast<std::byte*>(&region[records::kClaimOffset]));
   }
 
   Page page;

@@ -25,8 +25,7 @@ bool raises_a_question(const Leg& before, const Leg& next, Disruption cause) {
 }
 
 RawTime by_its_scale(const Question& question, RawTime now) {
-  if (question.our_scale == 0) return now;
-  return raw_time(static_cast<std::int64_t>(Int128{ns(now)} * question.its_scale / question.our_scale));
+  return rescaled(now, question.our_scale, question.its_scale);
 }
 
 }  // namespace

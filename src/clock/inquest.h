@@ -42,12 +42,17 @@ class Retractions {
   return !signal.present() || signal.voided();
 }
 
+// Each page measures the TSC's scale afresh. That is 0 for a counter file.
+[[nodiscard]] constexpr RawTime rescaled(RawTime counter, std::uint64_t from, std::uint64_t to) {
+  return from == 0 ? counter : raw_time(static_cast<std::int64_t>(Int128{ns(counter)} * to / from));
+}
+
 // Bounds that no exchange has confirmed.
 struct Question {
   Leg last;
   std::uint64_t since = 0;  // The first generation that had them.
   Stretch stretch;
-  // If they are a lost page's: its scale for the TSC and this page's, since each measures its own.
+  // If they are a lost page's: its scale for the TSC and this page's.
   bool inherited = false;
   std::uint64_t its_scale = 0;
   std::uint64_t our_scale = 0;
@@ -72,7 +77,7 @@ class Inquest {
 
   // What the next page should ask, if the one with these `terms` were lost.
   [[nodiscard]] std::optional<Question> bequest(const Terms& terms, std::uint64_t scale) const;
-  // For that next page. It takes back no stamp and gives no bound, so it may come from a member's hands.
+  // For that next page. It takes back no stamp and gives no bound.
   void inherit(Question question, std::uint64_t scale, RawTime now);
 
  private:

@@ -51,7 +51,7 @@ class Reader {
                                                       Issued& given) {
     const auto may_go_on = [this](RawTime now) { return !tracker_.look_is_due(now); };
     return files.handle.read_quickly(files.page, const_cast<Ceiling&>(files.ceiling_file.word),
-                                     files.host_status(), files.vmclock, files.notes.lost,
+                                     files.own_host_status(), files.vmclock, files.notes.lost,
                                      files.notes.shared.member, source, may_go_on, given);
   }
 

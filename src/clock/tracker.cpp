@@ -114,6 +114,8 @@ int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noe
       const bool refused = std::ranges::all_of(loan.files, [](const auto& file) { return file.get() < 0; });
       if (refused || (failure != 0 && failure != EAGAIN)) return EBUSY;
     }
+  } else if (failure != 0 && result->notes.ceiling_file.st_ino != 0 && result->share_markers(*earlier)) {
+    return 0;
   }
   return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ? ENODEV : failure;
 }
@@ -169,12 +171,12 @@ bool Tracker::has_lost_its_name(const Files& mapped) const noexcept {
   struct stat named{};
   if (::stat(hidden ? path_.c_str() : mapped.page.region.c_str(), &named) != 0) {
     if (errno == ENOENT || errno == ENOTDIR) return true;
-    return (hidden || errno == EACCES) && is_mapped_from_deleted_file(&mapped.region);
+    return (hidden || errno == EACCES) && is_mapped_from_deleted_file(mapped.notes.region);
   }
   // A file that is bound into a sandbox by itself stays there when it is deleted.
   const struct stat& file = hidden ? mapped.notes.page_file : mapped.notes.region_file;
   return !platform::is_same_file(named, file) || named.st_nlink == 0 ||
-         (hidden && is_mapped_from_deleted_file(&mapped.region));
+         (hidden && is_mapped_from_deleted_file(mapped.notes.region));
 }
 
 bool Tracker::has_just_failed(const Files& from) const {
@@ -215,9 +217,8 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
   next->handle.take_over(from.handle, first.terms);
   next->notes.earlier = &from;
   if (const Files* expected = &from; files_.compare_exchange_strong(expected, next.get())) {
-    static_cast<void>(next.release());  // NOLINT(bugprone-unused-return-value): `files_` owns it.
     pause_.store({});
-    from.release();
+    from.release(*next.release());  // `files_` owns it.
   }
   return true;
 }

@@ -137,13 +137,12 @@ void PageOwner::resume(Files& files) {
   lend();
 }
 
-std::optional<Reach> PageOwner::end_named(EpochNote& note, Bequest& bequest) {
+std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   HeldFolder folder{path_.parent_path()};
   std::optional<Reach> reach = end_earlier_page(open_in(folder, path_), header_);
   took_over_ = took_over_ || reach;
   for (const char* const suffix : kEarlierCopySuffixes) {
-    if (!reach)
-      reach = reach_of_earlier_copy(open_in(folder, beside(path_, suffix)), boot_ + header_.counter_file);
+    if (!reach) reach = reach_of_earlier_copy(open_in(folder, beside(path_, suffix)), label());
   }
   const fs::path path = beside(path_, kCeilingSuffix);
   Descriptor file = open_in(folder, path);
@@ -158,7 +157,6 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note, Bequest& bequest) {
   // A page of the earlier layout beside it is the later, as after going back to that release.
   if (reach || !time || found->epoch == 0) return reach;
   note = *found;
-  bequest = CeilingArea::of(named).bequest.read().value_or(Bequest{});
   lent_[kCeiling] = std::move(file);
   return Reach{*time, note.epoch, note.timescale};
 }

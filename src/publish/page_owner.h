@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -20,6 +21,8 @@ struct Sources {
   std::filesystem::path region;   // The guest's private region, which holds the HostStatus.
   std::filesystem::path state;    // A folder that outlasts the page's and the region's; empty for none.
   Members members;
+  // Reads the reference that a region is served from. Only a guest that is a process of the host can.
+  std::function<records::Dated(const records::HostStatus&)> reference;
 };
 
 // The agent's parts of the two files.
@@ -31,16 +34,8 @@ struct AgentArea {
 };
 static_assert(sizeof(AgentArea) == sizeof(Page::agent_area));
 
-// It counts only if the region still has that page's claim and those markers.
-struct Bequest {
-  std::uint64_t claim = 0;
-  Markers markers;
-  std::optional<Question> question;
-};
-
 struct CeilingArea {
   transport::Checksummed<EpochNote> note;
-  transport::Checksummed<Bequest> bequest;
 
   [[nodiscard]] static CeilingArea& of(CeilingFile& file) {
     return *reinterpret_cast<CeilingArea*>(&file.agent_area);
@@ -67,8 +62,8 @@ class PageOwner {
   void resume(Files& files);
 
   // Ends the clock whose ceiling, or whose page of the earlier layout, is at the path. Says how far that had
-  // got, and gives the ceiling's `note` and `bequest`.
-  [[nodiscard]] std::optional<Reach> end_named(EpochNote& note, Bequest& bequest);
+  // got, and gives the ceiling's `note`.
+  [[nodiscard]] std::optional<Reach> end_named(EpochNote& note);
 
   // The last that had the path.
   [[nodiscard]] const platform::Descriptor& ceiling() const { return lent_[kCeiling]; }
@@ -99,6 +94,9 @@ class PageOwner {
   bool mend();
 
   [[nodiscard]] std::uint64_t boot() const { return boot_; }
+  // Names the counter too.
+  [[nodiscard]] std::uint64_t label() const { return boot_ + header_.counter_file; }
+  [[nodiscard]] const Sources& sources() const { return sources_; }
 
  private:
   void open_markers();

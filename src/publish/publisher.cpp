@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "clock/epoch.h"
+#include "publish/bequest.h"
 #include "transport/deadline_store.h"
 
 namespace cotime::clock {
@@ -48,26 +49,44 @@ void Publisher::replace(PageOwner::Found& found) {
   MappedFiles next = owner_.draft();
   std::optional<Remains> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
   EpochNote note;
-  Bequest bequest;
-  std::optional<Reach> reach = owner_.end_named(note, bequest);
+  std::optional<Reach> reach = owner_.end_named(note);
   ended_.add(owner_.ceiling());
   // The page is then an older copy, which has been written back.
   const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
   if (remains && !outdated) next->page.agent_area = found.files->page.agent_area;
   if (remains && !outdated && remains->entry.terms.is_set()) {
     if (reach && reach->time > remains->ceiling.top()) remains->ceiling = Cover::of(reach->time, 0);
-    if (!found.has_region) remains->view.markers.signal = {0};
+    if (!found.has_region) {
+      remains->view.markers.signal = {0};
+      lift_to_reference(*remains, *next);
+    }
     return succeed(std::move(next), *remains, found.has_region);
   }
   inherited_ = {};
   adopt(note);
   if (reach && reach->consented) earlier_consent_ = reach->epoch;
-  const View view = view_of(next->notes.shared, {{0}});
   const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
   had_time_ = reach || found.is_trace || destroyed || owner_.recalls_a_time(*next);
   // Only the handles are left of the clock that a consent was given for.
   if (!reach && owner_.token() != 0 && owner_.recalls_a_time(*next))
     note_.consent = {.clock = true, .handles = true};
+  start_over(std::move(next), reach);
+}
+
+// With no entry to go on from. `reach` is what the clock's folder still shows.
+void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
+  const View view = view_of(next->notes.shared, {{0}});
+  const auto bequest = Bequest::in(*next).read();
+  // An old copy of the region fits no ceiling. With no ceiling, the host's consent is used by starting
+  // afresh.
+  const bool counts = bequest && bequest->label == owner_.label() && bequest->epoch != 0 &&
+                      (reach ? note_.generation - bequest->generation <= 1
+                             : next->host_status().consented_timescale.load() == 0);
+  if (counts) {
+    const HostTime time = bequest->time_at(view, next->notes.header.tick_scale);
+    if (!reach) reach = {time, bequest->epoch, bequest->timescale};
+    reach->time = std::max(reach->time, time);
+  }
   // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
   const records::Dated& date = view.marked;
   if (had_time_ && !reach && date.timescale != 0 && date.time >= view.host.time)
@@ -75,9 +94,23 @@ void Publisher::replace(PageOwner::Found& found) {
   if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),
                              reach->timescale);
-  if (bequest.question && bequest.claim == next->claim().page && bequest.markers == view.markers)
-    first.inquest.inherit(*bequest.question, next->notes.header.tick_scale, view.counter);
+  if (counts) {
+    if (bequest->question && bequest->markers == view.markers)
+      first.inquest.inherit(*bequest->question, next->notes.header.tick_scale, view.counter);
+    // The lost files may be out of reach. A marker makes their readers look at the claim.
+    owner_.claim(*next, false);
+    first.terms.markers.signal = next->host_status().change_marker(view.markers.signal);
+  }
   begin(std::move(next), first);
+}
+
+// A lost region may have taken a marker along, so the counter cannot say how far observers had got.
+void Publisher::lift_to_reference(Remains& remains, const Files& next) const {
+  const auto& reference = owner_.sources().reference;
+  const records::Dated now = reference ? reference(next.host_status()) : records::Dated{};
+  if (now.timescale == 0 || now.timescale != remains.entry.terms.next.timescale) return;
+  remains.ceiling = Cover::of(std::max(remains.ceiling.top(), now.time + kSyncedLimit), 0, true);
+  remains.view.counter = next.notes.shared.counter.now();  // From an earlier one, the clock would run ahead.
 }
 
 bool Publisher::mend(const std::filesystem::path& region) {
@@ -99,14 +132,15 @@ bool Publisher::mend(const std::filesystem::path& region) {
   if (lost) {
     MappedFiles next = owner_.draft();
     mending.lock();
-    const bool region_kept = !stranded_ && files_->claim().page == files_->notes.header.claim;
+    const bool claimed = files_->claim().page == files_->notes.header.claim;
     next->page.agent_area = files_->page.agent_area;
     Remains remains = writer_->end();
     if (owner_.installed(*files_)) ended_.add(owner_.ceiling());
     note_.token = 0;  // It may have gone with them.
     // Readers of a region that has only been replaced still see its markers.
-    if (!stranded_ && !region_kept) remains.view.markers.signal = {0};
-    succeed(std::move(next), remains, region_kept);
+    if (!stranded_ && !claimed) remains.view.markers.signal = {0};
+    if (!claimed) lift_to_reference(remains, *next);
+    succeed(std::move(next), remains, claimed && !stranded_);
     is_set = writer_->entry().terms.is_set();
     mending.unlock();
   }
@@ -151,11 +185,13 @@ void Publisher::keep_note() {
   note_.generation = entry.terms.generation;
   note_.timescale = entry.terms.next.timescale;
   AgentArea::of(files_->page).note.write(note_);
-  CeilingArea& area = CeilingArea::of(files_->ceiling_file);
-  area.note.write(note_);
-  const PageHeader& header = files_->notes.header;
-  area.bequest.write(
-      {header.claim, entry.terms.markers, entry.inquest.bequest(entry.terms, header.tick_scale)});
+  CeilingArea::of(files_->ceiling_file).note.write(note_);
+  if (!entry.terms.markers.signal.present()) return;  // The device may be unplugged.
+  const std::uint64_t scale = files_->notes.header.tick_scale;
+  const ClockModel& model = entry.terms.next.model;
+  Bequest::in(*files_).write({owner_.label(), note_.generation, scale, entry.terms.markers,
+                              writer_->ceiling(), model.target, model.slew, note_.epoch, note_.timescale,
+                              entry.inquest.bequest(entry.terms, scale)});
 }
 
 bool Publisher::permit(Consent consent) {

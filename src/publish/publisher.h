@@ -71,6 +71,8 @@ class Publisher {
 
  private:
   void replace(PageOwner::Found& found);
+  void start_over(MappedFiles next, std::optional<Reach> reach);
+  void lift_to_reference(Remains& remains, const Files& next) const;
   void succeed(MappedFiles next, const Remains& remains, bool region_kept);
   void begin(MappedFiles next, const Entry& first);
   void adopt(const EpochNote& note);

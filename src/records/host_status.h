@@ -109,11 +109,6 @@ struct alignas(64) HostStatus {
 
   [[nodiscard]] Signal signal() const { return {signal_word.load()}; }
 
-  [[nodiscard]] bool reference_never_steps_back() const {
-    const std::int64_t code = reference.load();
-    return code == CLOCK_MONOTONIC_RAW || code == CLOCK_MONOTONIC;
-  }
-
   // The name of the last marker that had a date, which is that date, or 0 if it is not known. A marker with
   // no date leaves the time in `marked`. Release 0.4.0 moves it to `marked_before`.
   [[nodiscard]] std::uint64_t last_with_a_date() const {
@@ -137,15 +132,21 @@ struct alignas(64) HostStatus {
     return drawn;
   }
 
-  // For a guest that has suspended itself. It cannot read the host's clock, so the marker goes undated. A
-  // plain store to the marker's low half locks no bus, and undoes nothing that the host changes meanwhile.
+  // For a guest that has suspended itself. It cannot read the host's clock, so the marker goes undated.
   void raise_own_marker() {
+    static_cast<void>(change_marker({}));
+    marker.store(marker.load() + 1, std::memory_order_relaxed);
+  }
+
+  // The same for the readers alone, and gives what it makes of `seen`. A plain store to the marker's low half
+  // locks no bus, and undoes nothing that the host changes meanwhile.
+  [[nodiscard]] Signal change_marker(Signal seen) {
     const auto low_half = [](std::uint64_t word) { return static_cast<std::uint32_t>(word); };
     std::uint32_t drawn = 0;
     while (drawn == 0 || drawn == low_half(signal_word.load()) || drawn == low_half(dated_marker.load()))
       drawn = low_half(random_word());
     asm volatile("movl %1, %0\n\tmfence" : "+m"(signal_word) : "r"(drawn) : "memory");
-    marker.store(marker.load() + 1, std::memory_order_relaxed);
+    return {seen.word - low_half(seen.word) + drawn};
   }
 
   // The reference stepped, broke its steering limit or failed. Guests start again from fresh evidence.

@@ -85,6 +85,7 @@ struct GuestRegion {
   alignas(128) std::atomic<std::int64_t> next_round_ns;
   std::atomic<std::int64_t> unserved_since_ns;
   Checksummed<HostConsent> consent;  // With HostStatus::consented_timescale. The agent clears both.
+  alignas(128) std::array<std::byte, 384> bequest;  // A clock::Bequest, from the agent to the next.
   // Of the lane's Delay_Req and its Sync.
   alignas(1024) Stream to_host;
   alignas(512) Stream to_guest;

@@ -64,6 +64,12 @@ struct Order : testing::Test {
     rig.advance(1s);
   }
 
+  void lose_every_file_between_agents() {
+    rig.writer.reset();
+    rig.replace_region();
+    lose_page_between_agents();
+  }
+
   void expect_synced() {
     now(clock);             // One that follows is never SYNCED,
     rig.advance(kQuantum);  // and stands at the top of its quantum.
@@ -74,7 +80,7 @@ struct Order : testing::Test {
   // As a VM finds its device after a restore: the new launch's region is marked, and nobody has claimed it.
   void restore_on(std::uint64_t timescale, HostTime date) {
     std::memset(static_cast<void*>(reinterpret_cast<std::byte*>(&rig.host_status()) - 64), 0,
-                64 + sizeof(records::HostStatus));
+                transport::kTranslationPageOffset - 64);
     rig.host_status().serve(timescale, records::HostStatus::kUnknownReference);
     transport::raise_marker(rig.host_status(), [&] { return records::Dated{timescale, date}; });
   }
@@ -99,7 +105,7 @@ TEST_F(Order, AJumpBackThatNobodyMarksHoldsTheHandleAndTakesItsBound) {
 
 TEST_F(Order, AHandleThatIsAheadOfANewPageStandsInAPrivateEpochUntilItIsPassed) {
   const std::int64_t ahead = leap(5s);
-  lose_page_between_agents();
+  lose_every_file_between_agents();
   const cotime_reading held = now(clock);
   EXPECT_GE(held.time_ns, ahead);
   EXPECT_TRUE(distrusted(now(clock)));
@@ -114,7 +120,7 @@ TEST_F(Order, ConsentReleasesSuchAHandleWhetherOrNotItHasFollowed) {
   const std::int64_t ahead = leap(24h);
   const Handle idle = rig.open();
   now(idle);
-  lose_page_between_agents();
+  lose_every_file_between_agents();
   ASSERT_GE(now(clock).time_ns, ahead);
   consent();
   expect_synced();
@@ -122,7 +128,7 @@ TEST_F(Order, ConsentReleasesSuchAHandleWhetherOrNotItHasFollowed) {
   EXPECT_EQ(now(idle).time_ns, ns(rig.truth()));
 
   const std::int64_t again = leap(5s);
-  lose_page_between_agents();
+  lose_every_file_between_agents();
   EXPECT_GE(now(clock).time_ns, again) << "that consent is spent";
 }
 
@@ -162,7 +168,7 @@ TEST_F(Order, AConsentThatTheHandleHasSeenDoesNotSetItBackLater) {
   rig.jump(-5s);
   hand_over();
   EXPECT_GE(now(clock).time_ns, ahead);
-  lose_page_between_agents();
+  lose_every_file_between_agents();
   EXPECT_GE(now(clock).time_ns, ahead);
 }
 
@@ -431,9 +437,50 @@ TEST_F(Order, AnOldStampKeepsItsEpoch) {
 }
 
 TEST_F(Order, ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent) {
-  const std::int64_t ahead = leap(5s);
+  leap(5s);
+  for (const ItsCeiling ceiling : {ItsCeiling::kLost, ItsCeiling::kKept, ItsCeiling::kLost}) {
+    rig.writer.reset();
+    rig.advance(10s);
+    const std::int64_t last = now(open_as_observer(rig)).time_ns;
+    lose_page_between_agents(ceiling);
+    EXPECT_GE(now(rig.open()).time_ns, last + 1'000'000'000);
+  }
+}
+
+TEST_F(Order, NorDoesSuchALossBringBackAMarkedLeap) {
+  rig.writer.reset();
+  rig.advance(300ms);
+  rig.mark();
+  rig.jump(1h);
   lose_page_between_agents();
+  const Nanos lead = host_time(now(rig.open()).time_ns) - rig.truth();
+  EXPECT_LE(std::chrono::abs(lead), 67us);
+}
+
+TEST_F(Order, ANewHandleIsNotBelowAnOldOneThoughTheRegionIsLostToo) {
+  const std::int64_t ahead = leap(5s);
+  lose_every_file_between_agents();
   known_bug("handles-disagree-after-a-loss", now(rig.open()).time_ns >= ahead);
+}
+
+TEST_F(Order, ACutRegionPutsNobodyBelowAnObserver) {
+  rig.sources.reference = [&](const auto&) { return records::Dated{rig.timescale, rig.truth()}; };
+  for (const bool agent_lives : {true, false}) {
+    rig.start_agent();
+    rig.advance(100ms);
+    const cotime_reading last = now(open_as_observer(rig));
+    ASSERT_EQ(last.status, COTIME_SYNCED);
+    rig.mark();
+    rig.jump(1h);
+    fs::resize_file(rig.sources.region, 0);
+    rig.replace_region();
+    agent_lives ? static_cast<void>(rig.writer->mend(rig.sources.region)) : rig.start_agent();
+    EXPECT_GE(now(rig.open()).time_ns, last.time_ns);
+    EXPECT_LE(now(rig.open()).time_ns, ns(rig.truth() + 67us));
+    rig.advance(1ms);
+    static_cast<void>(rig.writer->check());
+    rig.resync();
+  }
 }
 
 TEST_F(Order, AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed) {

@@ -9,7 +9,6 @@ import time
 
 import pytest
 from counter_file import CounterFile
-from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from rig import PREFIX, SOURCE, run, wait_for
 
@@ -135,11 +134,9 @@ def test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page(
     wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
 
 
-@known_bug("handle-that-dropped-root-never-follows")
 def test_so_does_one_under_its_own_filter(plant):
     filtered = lose_the_page_of_a_program_that_dropped_root(plant, "own")
-    with the_bug():
-        wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
+    wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
 
 
 def test_a_handle_that_slept_through_a_page_runs_on_while_the_next_has_no_daemon(plant):

@@ -3,7 +3,6 @@
 import ctypes
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import wait_for
 from test_faults_together import LIBRARY, SECOND, SYNCED, UNBOUNDED, Guest, Reading
 
@@ -87,7 +86,7 @@ def is_found_wrong_on_the_next_page(plant, guest):
 
 @pytest.mark.parametrize("jump", [0, SECOND // 1000, -SECOND // 1000])
 @pytest.mark.parametrize("withdrawn", [False, True])
-@pytest.mark.parametrize("lost", ["page", "ceiling", "region"])
+@pytest.mark.parametrize("lost", ["page", "ceiling", "region", "page_and_ceiling"])
 def test_a_jump_is_found_wrong_though_a_file_is_lost_with_no_agent(plant, lost, withdrawn, jump):
     guest = in_an_outage(plant)
     guest.kill_agent()
@@ -97,7 +96,8 @@ def test_a_jump_is_found_wrong_though_a_file_is_lost_with_no_agent(plant, lost, 
         guest.start_agent("HOLDOVER", "--envelope-step-ppm", "0.5")
         guest.kill_agent()
     page = plant.clock(guest.name)
-    {"page": page, "ceiling": page.with_suffix(".clock.ceiling"), "region": guest.region}[lost].unlink()
+    for each in lost.split("_and_"):
+        {"page": page, "ceiling": page.with_suffix(".clock.ceiling"), "region": guest.region}[each].unlink()
     assert is_found_wrong_on_the_next_page(plant, guest) == (jump != 0)
 
 
@@ -118,18 +118,6 @@ def test_a_lost_region_and_then_a_lost_page_call_no_right_reading_wrong(plant):
     guest.kill_agent()
     plant.clock(guest.name).unlink()
     assert not is_found_wrong_on_the_next_page(plant, guest)
-
-
-@known_bug("lost-page-hides-a-wrong-stretch")
-def test_a_jump_is_found_wrong_though_page_and_ceiling_are_lost_with_no_agent(plant):
-    guest = in_an_outage(plant)
-    guest.kill_agent()
-    guest.jump(SECOND // 1000)
-    plant.clock(guest.name).unlink()
-    plant.clock(guest.name).with_suffix(".clock.ceiling").unlink()
-    found = is_found_wrong_on_the_next_page(plant, guest)
-    with the_bug():
-        assert found
 
 
 def test_a_marked_jump_is_not_found_wrong_after_the_region_is_lost(plant):

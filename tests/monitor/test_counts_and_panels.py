@@ -96,6 +96,7 @@ def test_old_trouble_ages_after_a_lost_page_on_a_timescale_that_is_behind(plant)
     plant.kill(plant.agents["press"])
     for name in ("press.clock", "press.clock.ceiling"):
         (plant.folder / name).unlink()
+    cotime("new-epoch", "press", "--regions", plant.regions, expect=3)  # So the next clock starts afresh.
     plant.boot("press")
     rounds = press(scrape_after_dropout(address, before), "rounds_total")
     wait_for(lambda: (press(scrape(address), "rounds_total") or 0) > rounds + 2, 20, "later rounds")

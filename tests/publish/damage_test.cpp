@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "clock/epoch.h"
 #include "clock/rig.h"
-#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -176,7 +175,7 @@ TEST_F(Damage, TheNextAgentEndsALostPageThroughItsCeiling) {
   EXPECT_TRUE(distrusted(converted(clock, stamp)));
 }
 
-TEST_F(Damage, AHandleTakesNoBoundFromLostFilesOnceTheNextAgentHasOne) {
+TEST_F(Damage, AHandleTakesNoBoundFromLostFilesOnceTheNextAgentHasStarted) {
   const Handle converter = rig.open();
   rig.writer.reset();
   rig.jump(1ms);
@@ -184,18 +183,7 @@ TEST_F(Damage, AHandleTakesNoBoundFromLostFilesOnceTheNextAgentHasOne) {
   fs::remove(rig.page);
   fs::remove(beside(rig.page, kCeilingSuffix));
   rig.start_agent();
-  static_cast<void>(rig.writer->check());
-  rig.set(rig.truth(), Rig::kTimescale);
-  rig.advance(2ms);
-  rig.resync();
-  rig.mend();
-  rig.advance(200ms);
   ASSERT_TRUE(distrusted(converted(rig.open(), stamp)));
-  const cotime_reading reading = now(clock);
-  known_bug("lost-page-stays-wrong-for-half-a-second",
-            std::abs(reading.time_ns - ns(rig.truth())) <= reading.error_ns);
-  known_bug("lost-page-stays-wrong-for-half-a-second", distrusted(converted(converter, stamp)));
-  rig.advance(300ms);
   EXPECT_TRUE(distrusted(now(clock)));
   EXPECT_TRUE(distrusted(converted(converter, stamp)));
 }

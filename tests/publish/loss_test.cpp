@@ -589,6 +589,29 @@ TEST_F(Confined, OneThatMayNotConnectOrCloneLives) {
   expect_order_beside(confined);
 }
 
+TEST_F(Confined, SuchAOneFollowsWhileItsRegionStaysAndSeesEveryMarker) {
+  const Application confined = application([&] {
+    if (!cover(rig.folder / "dev", "")) return false;
+    filter_calls({SYS_socket}, SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_ALLOW);
+    return true;
+  });
+  if (!confined.ready()) GTEST_SKIP() << "this system allows no user namespace";
+  for (const bool by_vmclock : {false, true}) {
+    fs::remove(rig.page);
+    rig.mend();
+    seen(confined.ask());
+    recover();
+    EXPECT_EQ(seen(confined.ask()).status, COTIME_SYNCED);
+    rig.jump(1h);
+    by_vmclock ? rig.mark_by_vmclock() : rig.mark();
+    EXPECT_TRUE(distrusted(seen(confined.ask())));
+    recover();
+  }
+  ASSERT_EQ(seen(confined.ask()).status, COTIME_SYNCED);
+  fs::resize_file(rig.sources.region, 0);
+  EXPECT_TRUE(distrusted(seen(confined.ask())));
+}
+
 TEST_F(Confined, OneWithNoDescriptorKeepsOrderAndFollowsOnceItHasOne) {
   const Application confined(
       [] {

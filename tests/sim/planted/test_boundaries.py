@@ -11,9 +11,9 @@ SOURCES = Path(__file__).parents[3] / "src"
 SHIPPED = ["bin/cotime-host", "bin/cotime-guest", "bin/cotime", "lib/libcotime.so"]
 MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adjtimex?)$|_clock::now\(\)")
 
-# The agent's services date logs, pace saves and feed chrony. Nothing that they read reaches the estimate.
+# The agent's services date logs and handovers, pace saves and feed chrony. None of that reaches the estimate.
 SERVICES = ("calibration_keeper", "capture", "chrony_feed", "clock_comparison", "event_log",
-            "status_service", "disk_note")
+            "status_service", "disk_note", "handover_date")
 SUPERVISORS = ("pulse", "rescuer", "watchdog")  # They time the agent's threads, and tell them nothing.
 
 
