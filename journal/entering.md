@@ -93,3 +93,35 @@ That proof starts from the interval at the end of the first round. No frequency 
 The young margin is therefore a sixth shorter than the exchanges allow. The flaw is older than this rule, which enters while it still matters.
 
 The proof now starts from that round's own limits too. The same hosts have 173, 911 and 399 dropouts, of which 6 are avoidable.
+
+## Remembering the gaps
+
+The extra dropouts came from guests that proved their margin between two gaps. A marker had wiped out their longest gap, though they had watched the same host for seconds before it.
+A marker voids what is known of the counter, but says nothing of the host's load. So we tried keeping the gaps. Each row is the three harsh loads on 400 hosts, from seed 1.
+
+| | dropouts | in all | the worst guest's mean time outside, s |
+|---|---|---|---|
+| no memory | 70, 361, 149 | 580 | 3.32, 3.83, 2.76 |
+| no memory, and all of G | 54, 321, 133 | 508 | 3.37, 3.87, 2.80 |
+| the longest gap, fading with a time constant of 3 s | 44, 225, 74 | 343 | 3.41, 3.99, 2.94 |
+| ... of 10 s | 38, 214, 68 | 320 | 3.43, 4.01, 2.98 |
+| ... fading in 32 times its length | 38, 214, 68 | 320 | 3.43, 4.01, 2.98 |
+| three times the mean gap, weighted by time | 27, 177, 64 | 268 | 3.52, 4.16, 3.06 |
+| **the longest that came twice, fading in 32 times its length** | **41, 223, 75** | **339** | 3.41, 4.00, 2.95 |
+| ... and all of it, not half | 23, 171, 59 | 253 | 3.55, 4.18, 3.14 |
+
+The longest gap alone would let one restart of the daemon slow the next recovery on an idle host, which a test forbids. With all of the gap, lone rounds took 516 to 531 ms, where a test allows 500.
+The length of the memory hardly matters. The full host was unchanged. With crashes the worst error fell from 358 to 70 ns, and the time outside rose by 7%.
+
+On fresh seeds, from 91000000:
+
+| | 0.5.0 | no memory | kept |
+|---|---|---|---|
+| the harsh loads, 400 hosts each: dropouts | 87, 368, 123 | 66, 349, 123 | 39, 222, 63 |
+| the second, on 3,000 hosts: dropouts; avoidable | 2,690; 24 | 2,640; 4 | 1,667; 4 |
+| ... mean time outside, s | 4.07 | 3.83 | 4.00 |
+| ... hosts with a recovery of over 3 s | 8 | 6 | **7** |
+| 300 drawn paths: dropouts, none avoidable | 865 | 861 | 861 |
+| an idle host's slowest recovery, ms | 176 | 128 | 128 |
+
+So it saves a third of the dropouts, and one host more in 3,000 is late: seed 91000186, with 3.12 s. Under that load, guest and daemon both run for only a sixth of the time.

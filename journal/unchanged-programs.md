@@ -63,8 +63,15 @@ All on a VM whose other cores were compiling and testing, with a load of 11 to 7
 
 Two earlier runs had own oscillators, and LinuxCNC at normal priority. They gave cyclictest a p99 of 32 and 63 µs for 15% and 26%, and LinuxCNC 1,983 and 142 µs for 44% and 20%.
 
-**So the p99 and the CPU mostly missed their targets.** Both follow how late the machine wakes a thread, since [the wait](sleeping-wait.md) spins for that long.
-A shorter spin would trade one miss for the other. They have not been measured on a quiet machine.
+**So the p99 and the CPU mostly missed their targets there.** Both follow how late the machine wakes a thread, since [the wait](sleeping-wait.md) spins for that long.
+A shorter spin would trade one miss for the other. [Beside other benchmarks](goal-figures.md) the p99 still missed in four runs of six.
+
+With the same code on 32 quiet vCPUs of an AMD EPYC, the two programs ran side by side and nothing else did. Commits 78684ca and 7a02b92 took turns, and one run of twelve missed.
+
+| 1 kHz | median skew, µs | p99, µs | CPU, % | in phase after the resume, ms | median skew alone, µs |
+|---|---|---|---|---|---|
+| cyclictest | 0.14 to 0.23 | 4.1, 1.5, 3.4, 4.2, 8.8, 4.1 | 7.4 to 9.6 | 32 to 93 | 50 to 488 |
+| LinuxCNC | 0.08 to 0.28 | 5.9, 5.2, 3.5, 6.2, **13,** 4.8 | 7.9 to 10.6 | 37 to 96 | 282 to 470 |
 
 A loop that calls libcotime itself does about the same. These are one loop's true lateness and its CPU, in three alternating runs of 3 s:
 

@@ -28,6 +28,9 @@ constexpr Nanos kBusyJitter = kLate / 8;
 constexpr int kJitterSmoothing = 16;
 constexpr Nanos kBusyFor = 2s;
 
+// A gap fades from memory in this many times its length.
+constexpr int kGapMemory = 32;
+
 // A guest that is not SYNCED and gets no answer slows down to this, so that a full host can catch up.
 constexpr Nanos kUnansweredPeriod = 2 * kDefaultPeriod;
 
@@ -109,8 +112,12 @@ void Policy::heed_gap(Nanos gap, bool sampled) {
     acquisition_.restart();
     lock_.outage();
     useful_ = {};  // The path may have changed meanwhile.
-  } else if (sampled && (gap > period_ + kLate || jitter_ > kBusyJitter)) {
-    lock_.waited(gap);
+  } else if (sampled) {
+    const Nanos overdue = std::clamp(gap - period_ - kLate, 0ns, kRideThrough);
+    twice_overdue_ = std::max(std::min(overdue, most_overdue_), twice_overdue_ - gap / kGapMemory);
+    most_overdue_ = std::max(overdue, most_overdue_ - gap / kGapMemory);
+    lock_.waited(twice_overdue_);
+    if (overdue > 0ns || jitter_ > kBusyJitter) lock_.waited(gap);
   }
 }
 

@@ -74,7 +74,10 @@ class Policy {
   std::optional<RawTime> last_sampled_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.
   RawTime busy_until_{};
-  Nanos jitter_{};  // Of the spans between sampled rounds. It tells of the host, so a restart keeps it.
+  // These tell of the host, so a restart keeps them.
+  Nanos jitter_{};         // Of the spans between sampled rounds.
+  Nanos most_overdue_{};   // Of the recent sampled rounds.
+  Nanos twice_overdue_{};  // Two of them were this late, so it was no single outage.
   Acquisition acquisition_;
   LockDetector lock_;
   UsefulRounds useful_;

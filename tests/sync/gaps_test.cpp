@@ -156,6 +156,25 @@ TEST(Entering, AHostThatWasBusyBeforeAPauseIsTakenToBeBusyAfterIt) {
   }
 }
 
+// The proof needs only about 100 ms, so it often fits between two gaps.
+TEST(Entering, GapsThatRecurredBeforeAPauseAreExpectedAfterIt) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Rig rig = on_a_wide_path(seed);
+    rig.run(2);
+    for (int gap = 0; gap < 2; ++gap) {
+      rig.run_without_agent(0.3);
+      rig.run(0.3);
+    }
+    rig.freeze(1);
+    rig.run(1e-6);
+    enter_with_gaps(rig, 0);
+    EXPECT_EQ(rig.run_without_agent(0.5).dropouts, 0) << "seed " << seed;
+    rig.run(15);
+    rig.freeze(1);
+    EXPECT_LE(rig.run(1).synced_after.value_or(kUnbounded), 250ms) << "seed " << seed;
+  }
+}
+
 // Its margin grows by 35 ms a round, so the one that it enters with shows whether it waited for anything
 // else.
 TEST(Entering, APunctualGuestEntersAsSoonAsItsMarginMakesUpForWhatItHasNotYetSeen) {
