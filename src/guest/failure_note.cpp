@@ -43,6 +43,7 @@ bool write_note(const std::filesystem::path& file, const Note& note) try {
 
 struct Answer {
   bool readable = true;
+  bool absent = false;
   bool damaged = false;
   std::optional<sync::FailureRecord> failures;  // Of the boot that was asked for.
 };
@@ -53,7 +54,8 @@ std::future<Answer> ask_disk(const std::filesystem::path& file, std::uint64_t bo
     try {
       platform::read_in_held_folder(file, sizeof bytes).copy(reinterpret_cast<char*>(&bytes), sizeof bytes);
     } catch (const std::system_error& error) {
-      return {.readable = error.code().value() == ENOENT || error.code().value() == ENOTDIR};
+      const bool absent = error.code().value() == ENOENT || error.code().value() == ENOTDIR;
+      return {.readable = absent, .absent = absent};
     } catch (const std::runtime_error&) {
       return {.readable = false};
     }
@@ -91,6 +93,7 @@ class FailureNote final : public Service {
     if (!platform::is_ready(reading_)) return;
     const Answer answer = reading_.get();
     heard_ = answer.readable;
+    if (answer.absent) written_ = Note{context_.boot};
     if (!answer.failures) return;
     context_.recall(*answer.failures);
     latest_.reset();

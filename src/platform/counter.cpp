@@ -26,8 +26,8 @@ KernelPairing pair_with_kernel() {
     static_cast<void>(::clock_gettime(CLOCK_MONOTONIC_RAW, &bracket.time));
     bracket.width = ordered_ticks() - bracket.start;
   }
-  std::ranges::sort(brackets, {}, &TimedRead::width);
   constexpr std::size_t kUsed = brackets.size() / 2;
+  std::ranges::nth_element(brackets, brackets.begin() + kUsed, {}, &TimedRead::width);
   KernelPairing mean;
   for (std::size_t i = 0; i < kUsed; ++i) {
     const TimedRead& bracket = brackets[i];

@@ -1,5 +1,10 @@
 #include "publish/disk_note.h"
 
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <sstream>
 #include <string>
@@ -60,11 +65,28 @@ std::optional<bool> DiskNote::lists(std::uint64_t number) const {
   return answer.get();
 }
 
+// Empty if the kernel would have to ask the disk. It costs a tenth of a detached look.
+std::optional<DiskNote::Imprint> DiskNote::cached_imprint() const {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  const platform::Descriptor file{
+      static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, file_.c_str(), &how, sizeof how))};
+  struct statx facts{};
+  if (file.get() < 0 ||
+      ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO | STATX_CTIME, &facts) != 0)
+    return std::nullopt;
+  return Imprint{facts.stx_ino, static_cast<std::uint64_t>(facts.stx_ctime.tv_sec), facts.stx_ctime.tv_nsec};
+}
+
 // The calibration store makes the folder, and says what is wrong with the disk if this fails.
 void DiskNote::keep(std::uint64_t number) {
   if (platform::is_ready(writing_)) written_ = writing_.get();
   const bool is_fresh = written_ && number == number_ && steady_clock::now() < overdue_;
   if (file_.empty() || writing_.valid() || is_fresh) return;
+  // Two changes in one tick of the kernel's can leave one imprint, so it must have stood through two
+  // attempts.
+  const std::optional<Imprint> imprint = cached_imprint();
+  if (written_ && number == number_ && imprint && imprints_ == std::array{imprint, imprint}) return;
+  imprints_ = {imprints_[1], imprint};
   number_ = number;
   overdue_ = steady_clock::now() + kDiskPatience;
   writing_ =

@@ -2,6 +2,7 @@
 // when every other trace of them is lost. No call here waits long for a disk that hangs.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
@@ -22,15 +23,21 @@ class DiskNote {
   // False also if the note is absent. Empty if the disk takes over a second to say.
   [[nodiscard]] std::optional<bool> lists(std::uint64_t number) const;
 
-  // Starts to add `number`, unless it was there a moment ago or the last attempt is still under way.
+  // Starts to add `number`, unless the last attempt is still under way, or it was there a moment ago or when
+  // the file was last as it is now.
   void keep(std::uint64_t number);
 
  private:
+  using Imprint = std::array<std::uint64_t, 3>;  // Changes with the file.
+
+  [[nodiscard]] std::optional<Imprint> cached_imprint() const;
+
   std::filesystem::path file_;
   std::uint64_t number_ = 0;  // Of the last attempt.
   std::future<bool> writing_;
   std::chrono::steady_clock::time_point overdue_;  // For `writing_`.
   bool written_ = false;
+  std::array<std::optional<Imprint>, 2> imprints_;  // Before the last two attempts.
 };
 
 }  // namespace cotime::clock
