@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "base/errors.h"
+#include "platform/procfs.h"
 #include "platform/scheduling.h"
 
 namespace cotime::guest {
@@ -25,11 +26,13 @@ Pulses* share_pulses() {
   return new (page) Pulses;
 }
 
+// On a crowded machine this process may get its short turns while the agent waits for another core.
 bool has_stopped(const Pulse& pulse, Nanos patience) {
   const Pulse::Time due = pulse.due();
   if (due > std::chrono::steady_clock::now()) return false;
   for (int step = 0; step < kSteps && pulse.due() == due; ++step) platform::sleep_for(patience / kSteps);
-  return pulse.due() == due;
+  return pulse.due() == due && platform::activity_of(::getppid(), "cotime-guest") != "waits_for_cpu" &&
+         pulse.due() == due;
 }
 
 // At a stop, once the timing thread has ended, the disk is given over a second for the last calibration and

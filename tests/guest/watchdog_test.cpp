@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/kernel_clocks.h"
 #include "platform/scheduling.h"
@@ -28,6 +30,7 @@ pid_t start_agent(bool timing_thread_hangs = false) {
     return agent;
   }
   ::setpgid(0, 0);
+  ::prctl(PR_SET_NAME, "cotime-guest");
   constexpr Nanos kRest = kPatience * 9 / 10;
   const timespec rest = to_timespec(kRest);
   Watchdog watchdog(kPatience);
@@ -55,6 +58,24 @@ TEST(Watchdog, SparesOneWhoseWholeGuestWasPaused) {
   platform::sleep_for(3 * kPatience);
   ::kill(-agent, SIGCONT);
   platform::sleep_for(kPatience);
+  ::kill(agent, SIGTERM);
+  EXPECT_EQ(fatal_signal(agent), SIGTERM);
+}
+
+TEST(Watchdog, SparesOneThatWaitsForACoreWhileTheWatchdogHasAnother) {
+  const std::vector<int> cores = platform::inherited_cores();
+  if (cores.size() < 2 || platform::granted_priority(1) == 0)
+    GTEST_SKIP() << "it needs two cores and a priority";
+  const pid_t agent = start_agent();
+  std::jthread([&] {
+    platform::prepare_timing_thread(cores.back());
+    cpu_set_t here;
+    ::sched_getaffinity(0, sizeof here, &here);
+    ::sched_setaffinity(agent, sizeof here, &here);
+    platform::take_priority(1);
+    for (const Nanos end = read_clock(CLOCK_MONOTONIC) + 4 * kPatience; read_clock(CLOCK_MONOTONIC) < end;) {
+    }
+  }).join();
   ::kill(agent, SIGTERM);
   EXPECT_EQ(fatal_signal(agent), SIGTERM);
 }
