@@ -59,8 +59,9 @@ class CalibrationKeeper final : public Service {
     const Lock lock{mutex_};
     exchange();
     const records::GuestReport report = context_.report();
-    if (!saving_ && reconciler_.heard_both() && measured_here(report) &&
-        automatic_.due(report, stored_calibration(), Steady::now())) {
+    const bool due = !saving_ && reconciler_.heard_both() && measured_here(report) &&
+                     automatic_.due(report, stored_calibration(), Steady::now());
+    if (automatic_.has_turn(due, port_, Steady::now())) {
       try {
         draft(report.sync.to_store());
       } catch (const std::runtime_error& error) {
@@ -144,6 +145,7 @@ class CalibrationKeeper final : public Service {
       const bool first = !reconciler_.located();
       if (host->timescale != timescale_ || first) arrive(host->timescale);
       reconciler_.locate(host->guest_id, host->host_id, first ? mailboxes.offer().read() : std::nullopt);
+      port_ = host->port;
       steering_limit_ppm_ = host->steering_limit_ppm;
       host_shortfalls_ = host->shortfalls;
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
@@ -324,6 +326,7 @@ class CalibrationKeeper final : public Service {
   store::SyncResult result_;   // and how that went.
   store::Receipt receipt_;     // The last that was in the mailbox.
   std::uint64_t timescale_ = 0;
+  std::uint64_t port_ = 0;
   double steering_limit_ppm_ = 0;
   Steady::time_point arrived_;
   std::uint64_t host_serial_ = 0;

@@ -11,6 +11,7 @@
 #include "clock/clock_model.h"
 #include "records/guest_report.h"
 #include "records/host_info.h"
+#include "transport/layout.h"
 
 namespace cotime::guest {
 
@@ -52,6 +53,17 @@ class AutomaticSaves {
            std::abs(present.asymmetry_ns - stored->asymmetry_ns) >= kChangeNs;
   }
 
+  // Guests that boot together would also save together, and fill every core. So when a save is `due` it waits
+  // until each guest on a lower port has had the time for one. Call this regularly.
+  [[nodiscard]] bool has_turn(bool due, std::uint64_t port, Time now) {
+    if (due && !turn_)
+      turn_ = now + static_cast<int>(std::clamp<std::uint64_t>(port, 1, transport::kMaxGuests) - 1) *
+                        kCpuTimeOfASave;
+    if (!turn_ || now < *turn_) return false;
+    turn_.reset();
+    return due;
+  }
+
   // Call it after any save, asked for or not.
   void saved(Time now) {
     not_before_ = now + gap_;
@@ -60,12 +72,14 @@ class AutomaticSaves {
 
  private:
   static constexpr std::chrono::seconds kLeastEvidence{2};
+  static constexpr std::chrono::milliseconds kCpuTimeOfASave{10};
   static constexpr std::chrono::seconds kLongestGap{600};
   static constexpr double kChangePpb = 100;  // A tenth of the SYNCED limit in a second.
   static constexpr std::int64_t kChangeNs = 25;
 
   std::chrono::seconds gap_{8};
   Time not_before_{};
+  std::optional<Time> turn_;
 };
 
 }  // namespace cotime::guest

@@ -262,5 +262,18 @@ TEST(AutomaticSaves, NeedEvidenceAndAChangeAndGrowRare) {
   EXPECT_NEAR(saves, 150, 2);
 }
 
+TEST(AutomaticSaves, OfACrowdAllComeButNotTogether) {
+  std::vector<guest::AutomaticSaves> guests(1000);
+  std::set<std::size_t> saved;
+  for (guest::AutomaticSaves::Time now{}; now.time_since_epoch() < 1min; now += 1s) {
+    const std::size_t before = saved.size();
+    for (std::size_t port = 1; port <= guests.size(); ++port) {
+      if (guests[port - 1].has_turn(!saved.contains(port), port, now)) saved.insert(port);
+    }
+    EXPECT_LE(saved.size() - before, guests.size() / 10);
+  }
+  EXPECT_EQ(saved.size(), guests.size());
+}
+
 }  // namespace
 }  // namespace cotime
