@@ -9,12 +9,6 @@
 #include "base/errors.h"
 
 namespace cotime::platform {
-namespace {
-
-// A lesser user may own the folder, and put a symlink or a pipe there.
-constexpr int kPlainly = O_NOFOLLOW | O_NONBLOCK;
-
-}  // namespace
 
 // A lock on an open file description survives the closing of the process's other descriptors, but records
 // no pid. So the pid is the length of the locked range.
@@ -26,10 +20,6 @@ Descriptor lock_as_owner(Descriptor file, const std::filesystem::path& path, std
   if (errno != EAGAIN && errno != EACCES) throw_errno("cannot lock " + path.string());
   throw std::runtime_error(path.string() + " is owned by another " + std::string(role) + ", pid " +
                            std::to_string(owner_of(file, path).value_or(0)));
-}
-
-std::optional<pid_t> owner_of(const std::filesystem::path& path) {
-  return owner_of(Descriptor::open(path, O_RDONLY | kPlainly), path);
 }
 
 std::optional<pid_t> owner_of(const Descriptor& file, const std::filesystem::path& path) {

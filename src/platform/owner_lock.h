@@ -17,7 +17,6 @@ namespace cotime::platform {
                                        std::string_view role);
 
 // The process that holds the lock, if any.
-[[nodiscard]] std::optional<pid_t> owner_of(const std::filesystem::path& path);
 [[nodiscard]] std::optional<pid_t> owner_of(const Descriptor& file, const std::filesystem::path& path);
 
 }  // namespace cotime::platform

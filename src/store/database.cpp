@@ -84,6 +84,12 @@ platform::Descriptor open_lock(const fs::path& path) {
   return made;
 }
 
+void flush_folder(const fs::path& folder) {
+  if (::fsync(platform::Descriptor::open(folder, O_RDONLY | O_DIRECTORY).get()) != 0) {
+    throw_errno(folder.string());
+  }
+}
+
 }  // namespace
 
 // The kernel grants a lease only on a file that nobody has open for writing, and only to its owner.
@@ -101,12 +107,6 @@ bool is_being_written(const fs::path& file) {
   }
   ::fcntl(opened.get(), F_SETLEASE, F_UNLCK);
   return false;
-}
-
-void flush_folder(const fs::path& folder) {
-  if (::fsync(platform::Descriptor::open(folder, O_RDONLY | O_DIRECTORY).get()) != 0) {
-    throw_errno(folder.string());
-  }
 }
 
 void flush_folder_and_its_name(const fs::path& folder) {
@@ -134,33 +134,6 @@ bool DatabaseError::damaged() const {
          code_ == SQLITE_READONLY;
 }
 
-Statement::Statement(sqlite3_stmt* handle) : handle_(handle, sqlite3_finalize) {}
-
-bool Statement::step() {
-  const int code = sqlite3_step(handle_.get());
-  check(sqlite3_db_handle(handle_.get()), code);
-  return code == SQLITE_ROW;
-}
-
-std::int64_t Statement::integer(int column) const { return sqlite3_column_int64(handle_.get(), column); }
-
-std::string Statement::bytes(int column) const {
-  const auto* data = static_cast<const char*>(sqlite3_column_blob(handle_.get(), column));
-  if (data == nullptr) return {};
-  return {data, static_cast<std::size_t>(sqlite3_column_bytes(handle_.get(), column))};
-}
-
-void Statement::reset() { sqlite3_reset(handle_.get()); }
-
-void Statement::bind(int place, std::int64_t value) {
-  check(sqlite3_db_handle(handle_.get()), sqlite3_bind_int64(handle_.get(), place, value));
-}
-
-void Statement::bind(int place, Blob blob) {
-  check(sqlite3_db_handle(handle_.get()),
-        sqlite3_bind_blob64(handle_.get(), place, blob.bytes.data(), blob.bytes.size(), SQLITE_TRANSIENT));
-}
-
 void Database::open(const fs::path& file, const std::string& name, int flags, const char* driver) {
   sqlite3* opened = nullptr;
   const int code = sqlite3_open_v2(name.c_str(), &opened, flags, driver_for(file, driver));
@@ -178,14 +151,6 @@ void Database::open_to_read(const fs::path& file, const std::string& query, cons
   open(file, uri + query, SQLITE_OPEN_READONLY | SQLITE_OPEN_URI, driver);
   sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
   execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON");
-}
-
-Database::Database(const fs::path& file, WithoutLog /*tag*/) : handle_(nullptr, sqlite3_close_v2) {
-  open_to_read(file, "?immutable=1", nullptr);
-}
-
-Database::Database(const fs::path& file, WithoutLocks /*tag*/) : handle_(nullptr, sqlite3_close_v2) {
-  open_to_read(file, "", "unix-none");
 }
 
 platform::Descriptor Database::take_turn(const fs::path& file, std::chrono::milliseconds patience) {
@@ -210,7 +175,10 @@ platform::Descriptor Database::take_turn(const fs::path& file, std::chrono::mill
   return lock;
 }
 
-Database::Database(const fs::path& file) : handle_(nullptr, sqlite3_close_v2) {
+Database::Database(const fs::path& file, Mode mode) : handle_(nullptr, sqlite3_close_v2) {
+  if (mode == Mode::kWithoutLog) open_to_read(file, "?immutable=1", nullptr);
+  if (mode == Mode::kWithoutLocks) open_to_read(file, "", "unix-none");
+  if (mode != Mode::kWrite) return;
   const fs::path path = fs::absolute(file);
   create_durable_folder(path.parent_path());
   open(path, path.string(), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, nullptr);
@@ -230,11 +198,20 @@ void Database::execute(const std::string& statements) {
   check(handle_.get(), sqlite3_exec(handle_.get(), statements.c_str(), nullptr, nullptr, nullptr));
 }
 
-Statement Database::prepare(std::string_view statement) {
+void Database::run(const std::string& statement, std::string_view blob, const OnRow& on_row) {
   sqlite3_stmt* prepared = nullptr;
-  check(handle_.get(), sqlite3_prepare_v2(handle_.get(), statement.data(), static_cast<int>(statement.size()),
-                                          &prepared, nullptr));
-  return Statement{prepared};
+  check(handle_.get(), sqlite3_prepare_v2(handle_.get(), statement.c_str(), -1, &prepared, nullptr));
+  const std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> owner(prepared, sqlite3_finalize);
+  if (!blob.empty())
+    check(handle_.get(), sqlite3_bind_blob64(prepared, 1, blob.data(), blob.size(), SQLITE_STATIC));
+  const auto value = [prepared](int column) {
+    const auto* const data = static_cast<const char*>(sqlite3_column_blob(prepared, column));
+    return std::string_view{data, static_cast<std::size_t>(sqlite3_column_bytes(prepared, column))};
+  };
+  int code = 0;
+  while ((code = sqlite3_step(prepared)) == SQLITE_ROW)
+    on_row(value(0), sqlite3_column_count(prepared) > 1 ? value(1) : "");
+  check(handle_.get(), code);
 }
 
 void Database::checkpoint() {

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -13,7 +14,6 @@
 #include "platform/descriptor.h"
 
 struct sqlite3;
-struct sqlite3_stmt;
 
 namespace cotime::store {
 
@@ -34,61 +34,27 @@ class DatabaseError : public std::runtime_error {
 // Whether anyone has that file open for writing, as far as the kernel tells.
 [[nodiscard]] bool is_being_written(const std::filesystem::path& file);
 
-void flush_folder(const std::filesystem::path& folder);
-
 void flush_folder_and_its_name(const std::filesystem::path& folder);  // Whoever made it may not have.
 
 // Unless it exists. A new folder lasts through a power cut only once its parent is flushed, which this does.
 void create_durable_folder(const std::filesystem::path& folder);
-
-struct Blob {
-  std::string_view bytes;
-};
-
-class Statement {
- public:
-  // Starts the statement over, with these values for its `?`s.
-  template <class... Values>
-  Statement& with(const Values&... values) {
-    reset();
-    int place = 0;
-    (bind(++place, values), ...);
-    return *this;
-  }
-
-  // Runs to the next row. False when there is none.
-  bool step();
-
-  [[nodiscard]] std::int64_t integer(int column) const;
-  [[nodiscard]] std::string bytes(int column) const;  // Text or a blob.
-
- private:
-  friend class Database;
-  explicit Statement(sqlite3_stmt* handle);
-
-  void reset();
-  void bind(int place, std::int64_t value);
-  void bind(int place, Blob blob);
-
-  std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> handle_;
-};
 
 // Everything here throws DatabaseError, or std::system_error for the folder.
 class Database {
  public:
   static constexpr std::chrono::milliseconds kPatience{2000};  // With another connection.
 
-  // Creates the file and its folder if they are missing. Closing never waits for the disk, so the newest
-  // commits stay in FILE-wal, which is part of the database.
-  explicit Database(const std::filesystem::path& file);
+  enum class Mode : std::uint8_t {
+    // Creates the file and its folder if they are missing. Closing never waits for the disk, so the newest
+    // commits stay in FILE-wal, which is part of the database.
+    kWrite,
+    // Only reads, and only the main file, as if there were no log.
+    kWithoutLog,
+    // Only reads, beside whoever holds it. If that is writing, it may look older than it is, or damaged.
+    kWithoutLocks,
+  };
 
-  // Only reads, and only the main file, as if there were no log.
-  struct WithoutLog {};
-  Database(const std::filesystem::path& file, WithoutLog /*tag*/);
-
-  // Only reads, beside whoever holds it. If that is writing, it may look older than it is, or damaged.
-  struct WithoutLocks {};
-  Database(const std::filesystem::path& file, WithoutLocks /*tag*/);
+  explicit Database(const std::filesystem::path& file, Mode mode = Mode::kWrite);
 
   // Keeps out all others who call this for the same database, for as long as the result is held. It spans
   // connections, and the removal of the files. No other user can hold it. It also waits while a file is
@@ -97,7 +63,11 @@ class Database {
                                                       std::chrono::milliseconds patience);
 
   void execute(const std::string& statements);
-  [[nodiscard]] Statement prepare(std::string_view statement);
+
+  // Runs one statement, with `blob` for its `?` if it has one. `on_row` gets each row's first two values, as
+  // bytes or as text.
+  using OnRow = std::function<void(std::string_view, std::string_view)>;
+  void run(const std::string& statement, std::string_view blob, const OnRow& on_row = {});
 
   // Moves the log into the main file, flushes that, and empties the log.
   void checkpoint();

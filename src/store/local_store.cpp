@@ -32,9 +32,13 @@ bool same_displaced(const Displaced& one, const Displaced& other) {
   });
 }
 
-std::string first_value(Database& database, std::string_view query) {
-  Statement statement = database.prepare(query);
-  return statement.step() ? statement.bytes(0) : "";
+// SQLite's integers are signed.
+std::string key_of(std::uint64_t region) { return std::to_string(static_cast<std::int64_t>(region)); }
+
+std::string only_value(Database& database, const std::string& query) {
+  std::string found;
+  database.run(query, {}, [&](std::string_view value, std::string_view /*none*/) { found = value; });
+  return found;
 }
 
 }  // namespace
@@ -72,29 +76,29 @@ void LocalStore::in_folder(Work work) {
   }
 }
 
-template <class Open>
-LocalStore::Contents LocalStore::read(Open open) const {
+LocalStore::Contents LocalStore::read(Database::Mode mode) const {
   Contents contents;
   if (!fs::exists(file_) || fs::file_size(file_) == 0) return contents;
   try {
-    Database database = open();
-    if (first_value(database, "SELECT count(*) FROM sqlite_schema") == "0") return contents;
-    for (Statement rows = database.prepare("SELECT region, record FROM calibration"); rows.step();) {
-      const auto record = decode(rows.bytes(1));
-      if (record && record->region == static_cast<std::uint64_t>(rows.integer(0))) {
+    Database database{file_, mode};
+    if (only_value(database, "SELECT count(*) FROM sqlite_schema") == "0") return contents;
+    const auto take_current = [&](std::string_view bytes, std::string_view region) {
+      const auto record = decode(bytes);
+      if (record && key_of(record->region) == region) {
         contents.records[record->region] = *record;
       } else {
         contents.damaged = true;
       }
-    }
-    if (first_value(database, "SELECT count(*) FROM sqlite_schema WHERE name = 'displaced'") != "0") {
-      for (Statement rows = database.prepare("SELECT record FROM displaced ORDER BY rowid"); rows.step();) {
-        const auto record = decode(rows.bytes(0));
-        if (record) contents.displaced[record->region].push_back(*record);
-        contents.damaged |= !record;
-      }
-    }
-    contents.damaged |= first_value(database, "PRAGMA quick_check(1)") != "ok";
+    };
+    const auto take_displaced = [&](std::string_view bytes, std::string_view /*none*/) {
+      const auto record = decode(bytes);
+      if (record) contents.displaced[record->region].push_back(*record);
+      contents.damaged |= !record;
+    };
+    database.run("SELECT record, region FROM calibration", {}, take_current);
+    if (only_value(database, "SELECT count(*) FROM sqlite_schema WHERE name = 'displaced'") != "0")
+      database.run("SELECT record FROM displaced ORDER BY rowid", {}, take_displaced);
+    contents.damaged |= only_value(database, "PRAGMA quick_check(1)") != "ok";
   } catch (const DatabaseError& error) {
     if (!error.damaged()) throw;
     contents.damaged = true;
@@ -102,16 +106,11 @@ LocalStore::Contents LocalStore::read(Open open) const {
   return contents;
 }
 
-LocalStore::Contents LocalStore::read() const {
-  return read([this] { return Database{file_}; });
-}
-
 // SQLite lays any log over any main file, so a backup that is put beside another's log would go unseen.
 // So would part of a log whose own main file has yet to come, which is why the log's bytes are searched too.
 std::vector<Record> LocalStore::whole_folder(const Deposits& deposits, const Contents& shown) const {
   std::vector<Record> all = deposits.records;
-  std::ranges::copy(read([this] { return Database{file_, Database::WithoutLog{}}; }).all(),
-                    std::back_inserter(all));
+  std::ranges::copy(read(Database::Mode::kWithoutLog).all(), std::back_inserter(all));
   std::ranges::copy(shown.all(), std::back_inserter(all));
   std::vector<Record> unseen = records_among(Database::bytes_of_log(file_));
   std::erase_if(unseen, [seen = Ledger{all}](const Record& record) { return !seen.lacks(record); });
@@ -130,16 +129,16 @@ void LocalStore::write(const Contents& wanted, const Contents& present) const {
   }
   database.execute(
       "BEGIN; CREATE TABLE IF NOT EXISTS calibration (region INTEGER PRIMARY KEY, record BLOB NOT NULL)");
-  Statement replace = database.prepare("REPLACE INTO calibration (region, record) VALUES (?, ?)");
   for (const auto& [region, record] : wanted.records) {
     if (!holds(present.records, record))
-      replace.with(static_cast<std::int64_t>(region), Blob{encode(record)}).step();
+      database.run("REPLACE INTO calibration (region, record) VALUES (" + key_of(region) + ", ?)",
+                   encode(record));
   }
   if (!same_displaced(wanted.displaced, present.displaced)) {
     database.execute("CREATE TABLE IF NOT EXISTS displaced (record BLOB NOT NULL); DELETE FROM displaced");
-    Statement insert = database.prepare("INSERT INTO displaced (record) VALUES (?)");
     for (const auto& [region, records] : wanted.displaced) {
-      for (const Record& record : records) insert.with(Blob{encode(record)}).step();
+      for (const Record& record : records)
+        database.run("INSERT INTO displaced (record) VALUES (?)", encode(record));
     }
   }
   database.execute("COMMIT");
@@ -229,7 +228,7 @@ void LocalStore::deposit(std::span<const Record> fresh) {
   const fs::path folder = file_.parent_path();
   if (!loaded_) {
     const Deposits deposits = find_deposits(folder);
-    const Contents seen = read([this] { return Database{file_, Database::WithoutLocks{}}; });
+    const Contents seen = read(Database::Mode::kWithoutLocks);
     if (seen.damaged) throw std::runtime_error(file_.string() + ": another program holds it");
     ledger_ = Ledger{whole_folder(deposits, seen)};
     loaded_ = true;

@@ -67,10 +67,7 @@ class LocalStore {
 
   template <class Work>
   void in_folder(Work work);
-  // `open` gives a Database.
-  template <class Open>
-  [[nodiscard]] Contents read(Open open) const;
-  [[nodiscard]] Contents read() const;
+  [[nodiscard]] Contents read(Database::Mode mode = Database::Mode::kWrite) const;
   [[nodiscard]] std::vector<Record> whole_folder(const Deposits& deposits, const Contents& shown) const;
   void write(const Contents& wanted, const Contents& present) const;
   void flush_what_others_wrote(const Deposits& deposits);

@@ -7,7 +7,7 @@
 #include <csignal>
 #include <utility>
 
-#include "platform/owner_lock.h"
+#include "regions/ownership.h"
 #include "regions/regions.h"
 #include "regions/replacement.h"
 #include "sim/live/loads.h"
@@ -71,7 +71,7 @@ void HostMachine::strike() {
   if (holds.rivalled > 0 && !std::exchange(rival_launched_, true) && !rival_.started()) {
     // With the first daemon dead, the second may rightly take over. It never races a first that is starting.
     const auto lock = regions::daemon_lock_path(setting_.workspace.regions());
-    const bool owned = std::filesystem::exists(lock) && platform::owner_of(lock);
+    const bool owned = regions::owner_of_entry(lock).has_value();
     rival_must_end_by_ = owned ? std::optional{setting_.board.now() + kTimeToRefuse} : std::nullopt;
     if (owned || holds.killed > 0) rival_ = Child::launch(launch_of("second-host"));
   }
