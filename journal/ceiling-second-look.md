@@ -53,8 +53,8 @@ Three containers had the clock's folder, read-only, and no `/proc` or `/dev`. Th
 | Four `Questions` of a lost region | No longer ask that the agent calls the cut an alarm. The verdicts are still checked |
 | `EachMarkerCounts...`, `LoweredTrust...`, a handle on an unset page, a handle that met a cut region | No, and they follow changed behaviour. Each answer is still true |
 | The judge's limit in a hold | Stricter, but after a SYNCED reading: 68 µs where it was 1 µs |
-| The judge's order | No. Under undated markers an observer's SYNCED reading binds nobody, though other SYNCED ones are promised to be in order with it. The audit does check that |
-| The audit | Fewer excuses for leads. But it no longer notices a return to a private epoch, and runs no older guest |
+| The judge's order | No. Under undated markers an observer's SYNCED reading bound nobody, though other SYNCED ones are promised to be in order with it. It binds them again, and so it does the next epoch |
+| The audit | Fewer excuses for leads. But it runs no older guest. It also overlooked a return to a private epoch, and now asks for a cause each time |
 | `test_questioned_bounds.py`, the burst, the capture, the agent's status changes | Yes, or stricter |
 | The planted overshoot, `test_operator.py` | Yes. Only the set-up changed |
 | The simulator's unprivileged reader | No, but members are needed there now |

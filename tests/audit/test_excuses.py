@@ -538,3 +538,11 @@ def test_only_an_observer_leaves_its_epoch_at_a_marker(judge, thread, marked_at,
 def test_a_handle_comes_back_only_from_a_private_epoch_after_a_cut_region(judge, kind, what, away, caught):
     records = [reading(4.9), unbounded(5.01, epoch=away), reading(5.02), reading(5.03)]
     assert ("fields" in judge([event(kind, 5, what=what)], {"first": records})) == caught
+
+
+@pytest.mark.parametrize("again, caught", [(20, False), (40, True)])
+def test_a_return_to_a_private_epoch_needs_a_cause_of_its_own(judge, again, caught):
+    cuts = [event("truncate", at, what="region") for at in (5, again)]
+    records = [reading(4.9), unbounded(5.01, epoch=PRIVATE), reading(5.02), reading(19.9),
+               unbounded(20.01, epoch=PRIVATE)]
+    assert ("epoch_stays" in judge(cuts, {"first": records})) == caught

@@ -112,7 +112,9 @@ class Hearing:
             if self.is_parted_observer(change.until):
                 return  # The members tell of any epoch that has really begun.
             boots = sum(boot.until <= change.until for boot in self.timeline.boots)
-            self.epochs[boots, words[0]].append(change)  # An id may come again after a reboot.
+            # An id may come again after a reboot, and a private one each time that there is a cause.
+            spell = change.until if -2**48 <= int(words[0]) < 0 else None
+            self.epochs[boots, words[0], spell].append(change)
         elif fact == "overlooked":
             self.take_overlooked(*map(self.time, words))
         elif fact == "undisturbed":

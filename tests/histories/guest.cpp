@@ -103,6 +103,9 @@ struct World {
   std::optional<Sample> last_synced;
   std::optional<Nanos> synced_since;
   std::int64_t widest_bound = 0;
+  std::int64_t lifts = 0;       // Markers and handovers.
+  std::int64_t lifts_paid = 0;  // Those before the last read that gave a bound,
+  HostTime paid_at = start;     // and when that began.
 
   int running = -1;
   int steps_left = 0;
@@ -296,6 +299,7 @@ struct Onset {
   std::optional<Sample> last_synced = world.last_synced;
   HostTime time = reference();
   int rough_rounds = world.rough_rounds;
+  std::int64_t lifts = world.lifts;
   std::uint64_t alarms = host.signal().alarms();
 };
 
@@ -309,7 +313,13 @@ void check_bound(const Onset& onset, const cotime_reading& got, bool lost) {
       note(tally.false_bound, std::max(ns(onset.time) - got.time_ns, ahead) - got.error_ns);
     note(tally.lost_bound, lost ? 1 : 0);
     note(world.widest_bound, got.error_ns);
+    note(world.lifts_paid, onset.lifts);
+    world.paid_at = std::max(world.paid_at, onset.time);
   }
+  const double drift = std::abs(world.misjudged) * real(reference() - world.paid_at);
+  // A handle that is alone may stand at the top of its own quantum too.
+  const std::int64_t lifts = world.lifts - world.lifts_paid + (is_private(got.epoch) ? 1 : 0);
+  note(tally.lift, (ahead - world.widest_bound - std::llround(drift)) / std::max<std::int64_t>(lifts, 1));
   note(tally.lead, ahead - world.widest_bound);
 }
 
@@ -422,6 +432,7 @@ void hand_over(Writer& writer) {
   if (!remains.entry.terms.is_set()) note(world.widest_bound, Nanos{20ms}.count());
   Writer::begin(*shared.page, *shared.ceiling, first);
   guest.named = next;
+  ++world.lifts;
 }
 
 void agent() {
@@ -538,6 +549,7 @@ void scribble() {
 void upset() {
   const unsigned kind = 1U << world.dice() % 10 & world.plan.upsets;
   if (kind != 0) finish_marking();
+  if ((kind & (kDated | kUndated | kRunning | kReverts)) != 0) ++world.lifts;
   switch (kind) {
     case kDated:  // The marker comes at the start of the pause, or at its end.
       if (one_in(2)) return mark(), pause();

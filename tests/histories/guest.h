@@ -61,6 +61,7 @@ struct Tally {
   std::int64_t synced_back = 0;   // A SYNCED reading below anybody's SYNCED one.
   std::int64_t below_synced = 0;  // Any reading below that.
   std::int64_t synced_step = 0;   // From one SYNCED reading to the next, beyond 500 ppm.
+  std::int64_t lift = 0;          // As `lead`, for each marker or handover since there was a bound.
   std::int64_t lead = 0;          // Of a reading over the reference, beyond the widest bound that was shown.
   std::int64_t recovery = 0;      // Until every reader is SYNCED for good, once the faults have ended.
 };

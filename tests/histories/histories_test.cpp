@@ -42,7 +42,8 @@ std::string broken_promise(const Plan& plan, const Tally& tally) {
            {"SYNCED below SYNCED", trusted && prompt, tally.synced_back, 0},
            {"below SYNCED", trusted && prompt && without(kUndated | kMoves | kLosses), tally.below_synced, 0},
            {"a step while SYNCED", trusted && prompt, tally.synced_step, without(kStolen) ? 3 : 53},
-           // Each marker may add a quantum, and here several come before the last is paid back.
+           {"a marker's lead", trusted && without(kMoves | kDrift), tally.lift, 67'000},
+           // Several markers may come before the last is paid back.
            {"a lead", trusted && without(kMoves | kDrift), tally.lead, 16 * kQuantum},
            {"a lost bound", without(~(kOutages | kLate | kStolen)), tally.unbounded_reads, 0},
            {"a slow recovery", without(kDrift), tally.recovery, 100'000'000},
@@ -76,7 +77,7 @@ class Histories : public testing::TestWithParam<Kind> {
     std::cout << tally.reads << " reads, " << tally.synced_reads << " SYNCED. The most, in ns: handle back "
               << tally.handle_back << ", members back " << tally.members_back << ", SYNCED back "
               << tally.synced_back << ", below SYNCED " << tally.below_synced << ", lead " << tally.lead
-              << ", recovery " << tally.recovery << '\n';
+              << ", lift " << tally.lift << ", recovery " << tally.recovery << '\n';
   }
 };
 

@@ -25,7 +25,7 @@ constexpr Nanos kCorrection = 10us;
 constexpr Nanos kOvershootWatch = 100ms;
 
 // A disruption lifts the clock to the top of a quantum, which may be the one after its date's.
-constexpr Nanos kLift = clock::kQuantum + 2 * kSyncedLimit;
+constexpr Nanos kLift = std::chrono::ceil<std::chrono::microseconds>(clock::kQuantum + kSyncedLimit);
 // Keeps the arithmetic within 64 bits whatever a broken clock says.
 constexpr std::int64_t kWildTime = std::int64_t{1} << 61;
 
@@ -94,9 +94,12 @@ void ReaderLog::check_order(const Seen& seen, const Observation& observation) {
   if (previous.status == Status::kUnsynced || previous.epoch != seen.epoch)
     memory_.epoch_entered = seen.after;
   if (seen.time < floor) breach(Check::kOrder, seen, floor - seen.time);
-  if (seen.time < earlier)
-    breach(clock::is_private(seen.epoch) ? Check::kPartingOrder : Check::kEpochOrder, seen,
-           earlier - seen.time);
+  const bool parts = clock::is_private(seen.epoch);
+  if (seen.time < earlier) {
+    breach(parts ? Check::kPartingOrder : Check::kEpochOrder, seen, earlier - seen.time);
+  } else if (const Nanos theirs = observation.observed_floor - start_; seen.time < theirs) {
+    breach(parts ? Check::kPartingBelowObserver : Check::kBelowObserver, seen, theirs - seen.time);
+  }
 }
 
 void ReaderLog::check_bound(const Seen& seen) {

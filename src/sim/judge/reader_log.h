@@ -23,6 +23,7 @@ namespace cotime::sim {
 struct Observation {
   HostTime floor{};  // The latest time that had been read in its epoch; zero if none.
   HostTime earlier_epochs_floor{};
+  HostTime observed_floor{};  // The same, of observers.
   HostTime before{};
   HostTime after{};
   clock::Reading reading;
@@ -41,11 +42,13 @@ enum class Check : std::uint8_t {
   kOvershoot,
   kHolding,
   kSyncedUntil,
-  kEpochOrder,    // Against other handles' readings in the epoch before.
+  kBelowObserver,  // Against observers' SYNCED readings in the epoch before.
+  kPartingBelowObserver,
+  kEpochOrder,    // Against members' readings in the epoch before.
   kPartingOrder,  // The same, for the first reading in a private epoch.
   kUnset,         // The handle has never had a time, though another has.
 };
-constexpr std::size_t kChecks = 11;
+constexpr std::size_t kChecks = 13;
 
 // Breaches of one check that came close together.
 struct Episode {

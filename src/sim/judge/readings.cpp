@@ -25,6 +25,8 @@ constexpr std::array<Charge, kChecks> kCharges{{
     {Promise::kOvershoot, "a correction overshot the limit of 250 ns by up to {}"},
     {Promise::kSlewing, "after a marker, the clock ran ahead of the host's time by up to {}"},
     {Promise::kSyncedUntil, "SYNCED ended, or its end was brought forward, up to {} before it was promised"},
+    {Promise::kOrder, "an epoch began up to {} below an observer's SYNCED reading"},
+    {Promise::kOrder, "a handle went into a private epoch up to {} below an observer's SYNCED reading"},
     {Promise::kOrder, "the clock went back by up to {} from one epoch to the next"},
     {Promise::kOrder, "a handle went into a private epoch up to {} below what another had read"},
     {Promise::kOrder, "a handle had no time, though another had read {}"},
@@ -97,6 +99,15 @@ bool overshoot_is_not_promised(const Hearing& hearing, const Episode& episode) {
          episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at);
 }
 
+// With it goes the note of which clock the reference is.
+bool has_lost_the_regions_folder(const Hearing& hearing, Nanos at) {
+  return std::ranges::any_of(hearing.scenario.events, [at](const Event& event) {
+    const auto* const loss = event.as<FileLoss>();
+    return loss != nullptr && loss->file != FileLoss::File::kPage &&
+           loss->fault == FileLoss::Fault::kRemounted && event.span.at <= at;
+  });
+}
+
 bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
   const Timeline& timeline = hearing.timeline;
   if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
@@ -112,6 +123,12 @@ bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, 
               episode.worst <= timeline.leapt({episode.read_before, episode.span.until}));
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
+    case Check::kBelowObserver:
+      return timeline.orphaned().touches({episode.epoch_entered, episode.epoch_entered}) ||
+             (timeline.after_cuts().covers(episode.span) &&
+              has_lost_the_regions_folder(hearing, episode.span.at));
+    case Check::kPartingBelowObserver:  // On lost files it has only the ceiling to go by.
+      return (timeline.orphaned() | timeline.after_losses()).covers(episode.span);
     case Check::kEpochOrder:  // Only the other handle knew what it had read.
       return timeline.orphaned().touches({episode.epoch_entered, episode.epoch_entered});
     case Check::kPartingOrder:

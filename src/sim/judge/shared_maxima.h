@@ -20,7 +20,7 @@ class SharedMaxima {
   struct alignas(64) Slot {
     std::atomic<std::uint64_t> epoch;
     std::atomic<std::int64_t> time_ns;
-    std::atomic<std::int64_t> members_ns;  // A later epoch starts from the ceiling, which knows no observer.
+    std::atomic<std::int64_t> observed_ns;  // Of observers' SYNCED readings, which `time_ns` leaves out.
   };
   static constexpr std::size_t kSlots = 64;
   using Slots = std::array<Slot, kSlots>;
@@ -32,6 +32,13 @@ class SharedMaxima {
   struct Floors {
     HostTime in_epoch{};
     HostTime in_earlier_epochs{};
+    HostTime observed_earlier{};
+  };
+
+  struct Source {
+    bool member;
+    bool synced;
+    bool dated;  // Its guest's markers are.
   };
 
   // One reader's. Call look() before each reading, and raise() after it.
@@ -46,37 +53,48 @@ class SharedMaxima {
 
     // Pairs with raise(): a reading that is seen here was finished before the caller's next one began.
     void look() {
-      const auto load = [&](std::size_t slot) {
-        return host_time(slots_.at(slot).members_ns.load(std::memory_order_acquire));
-      };
-      floors_ = {};
-      if (parted_ != nullptr) private_floor_ = host_time(parted_->time_ns.load(std::memory_order_acquire));
-      floors_.in_epoch = host_time(slots_.at(slot_).time_ns.load(std::memory_order_acquire));
-      members_floor_ = load(slot_);
+      if (parted_ != nullptr) private_floor_ = highest_in(*parted_).time;
+      own_ = highest_in(slots_.at(slot_));
       // Each epoch answers to the one before it alone, so that one breach is not charged to them all.
       std::optional<std::size_t> before;
       for (std::size_t slot = 0; slot < slot_; ++slot) {
         if (reached_[slot]) before = slot;
       }
-      if (before) floors_.in_earlier_epochs = load(*before);
+      earlier_ = before ? highest_in(slots_.at(*before)) : Highest{};
     }
 
-    // A reading that `binds` nobody, as some of an observer's do, is only held to the others.
-    Floors raise(std::uint64_t epoch, HostTime time, bool binds = true, bool member = true) {
-      if (ns(time) == 0) return floors_;
-      if (clock::is_private(epoch)) return raise_private(epoch, time);
+    // No ceiling covers an observer, so only its bound and a marker's date tell how far it had got.
+    Floors raise(std::uint64_t epoch, HostTime time, Source source = {true, false, true}) {
+      if (ns(time) == 0) return floors_of(own_, earlier_, source);
+      if (clock::is_private(epoch)) return raise_private(epoch, time, source);
       parted_ = nullptr;
       if (const std::size_t slot = slot_of(epoch); slot != slot_) {
-        floors_ = {.in_earlier_epochs = reached_[slot_] && slot > slot_ ? members_floor_ : HostTime{}};
+        earlier_ = reached_[slot_] && slot > slot_ ? own_ : Highest{};
+        own_ = {};
         slot_ = slot;
       }
       reached_.set(slot_);
-      if (binds) lift(slots_.at(slot_).time_ns, time);
-      if (binds && member) lift(slots_.at(slot_).members_ns, time);
-      return floors_;
+      if (source.member) lift(slots_.at(slot_).time_ns, time);
+      if (!source.member && source.synced) lift(slots_.at(slot_).observed_ns, time);
+      return floors_of(own_, earlier_, source);
     }
 
    private:
+    struct Highest {
+      HostTime time;
+      HostTime observed;
+    };
+
+    static Highest highest_in(const Slot& slot) {
+      return {host_time(slot.time_ns.load(std::memory_order_acquire)),
+              host_time(slot.observed_ns.load(std::memory_order_acquire))};
+    }
+
+    static Floors floors_of(Highest own, Highest earlier, Source source) {
+      if (!source.dated && !source.synced) return {own.time, earlier.time};
+      return {std::max(own.time, own.observed), earlier.time, earlier.observed};
+    }
+
     static void lift(std::atomic<std::int64_t>& highest, HostTime time) {
       std::int64_t seen = highest.load(std::memory_order_relaxed);
       while (seen < ns(time) && !highest.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
@@ -94,9 +112,8 @@ class SharedMaxima {
     }
 
     // Its first reading answers to the shared epoch that the handle has just left.
-    Floors raise_private(std::uint64_t epoch, HostTime time) {
-      Floors floors;
-      if (parted_ == nullptr && reached_[slot_]) floors.in_earlier_epochs = members_floor_;
+    Floors raise_private(std::uint64_t epoch, HostTime time, Source source) {
+      Floors floors = parted_ == nullptr && reached_[slot_] ? floors_of({}, own_, source) : Floors{};
       if (parted_ != nullptr && parted_->epoch == epoch) {
         floors.in_epoch = private_floor_;
       } else {
@@ -117,9 +134,9 @@ class SharedMaxima {
     std::size_t slot_ = 0;
     Slot* parted_ = nullptr;  // Of the private epoch that it is in.
     HostTime private_floor_{};
-    HostTime members_floor_{};
     std::bitset<kSlots> reached_;
-    Floors floors_;
+    Highest own_{};
+    Highest earlier_{};
   };
 
   // At a boot.
@@ -128,7 +145,7 @@ class SharedMaxima {
       for (Slot& slot : slots) {
         slot.epoch = 0;
         slot.time_ns = 0;
-        slot.members_ns = 0;
+        slot.observed_ns = 0;
       }
     }
   }

@@ -29,13 +29,11 @@ clock::Status read_once(cotime_clock* clock, SharedMaxima::View& maxima, ReaderL
   const cotime_reading reading = cotime_now(clock);
   const HostTime after = true_now();
   const auto status = static_cast<clock::Status>(reading.status);
-  // No ceiling covers an observer, so only its bound and a marker's date tell how far it had got.
-  const bool member = cotime_is_member(clock) != 0;
-  const bool binds = member || (dated && status == clock::Status::kSynced);
-  const auto [floor, earlier_epochs_floor] =
-      maxima.raise(reading.epoch, host_time(reading.time_ns), binds, member);
-  log.observe({.floor = floor,
-               .earlier_epochs_floor = earlier_epochs_floor,
+  const auto floors = maxima.raise(reading.epoch, host_time(reading.time_ns),
+                                   {cotime_is_member(clock) != 0, status == clock::Status::kSynced, dated});
+  log.observe({.floor = floors.in_epoch,
+               .earlier_epochs_floor = floors.in_earlier_epochs,
+               .observed_floor = floors.observed_earlier,
                .before = before,
                .after = after,
                .reading = {host_time(reading.time_ns), Nanos{reading.error_ns}, status},

@@ -568,28 +568,50 @@ TEST(Epochs, TwoReadersInOnePrivateOneAreComparedAndSoIsOneThatComesBack) {
   EXPECT_EQ(read(one, 7, 40), std::pair(60L, 0L));
 }
 
-TEST(Epochs, ALaterOneAnswersToTheMembersAlone) {
-  SharedMaxima maxima{};
-  SharedMaxima::View member(maxima);
-  SharedMaxima::View observer(maxima);
-  member.raise(7, host_time(30));
-  observer.raise(7, host_time(50), true, false);
-  member.look();
-  EXPECT_EQ(member.raise(7, host_time(40)).in_epoch, host_time(50));
-  for (int read = 0; read < 2; ++read) {
-    member.look();
-    EXPECT_EQ(member.raise(8, host_time(45)).in_earlier_epochs, host_time(40));
+TEST(Epochs, AnObserversSyncedReadingBindsSyncedOnesAndUnderDatedMarkersAll) {
+  for (const bool synced : {false, true}) {
+    for (const bool dated : {false, true}) {
+      SharedMaxima maxima{};
+      SharedMaxima::View member(maxima);
+      SharedMaxima::View observer(maxima);
+      const auto floors = [&](SharedMaxima::View& view, std::uint64_t epoch) {
+        view.look();
+        return view.raise(epoch, host_time(30), {&view == &member, synced, dated});
+      };
+      floors(member, 7);
+      observer.look();
+      EXPECT_EQ(ns(observer.raise(7, host_time(50), {false, true, dated}).in_epoch), 30);
+      observer.raise(7, host_time(60), {false, false, dated});
+      const bool binds = synced || dated;
+      EXPECT_EQ(ns(floors(member, 7).in_epoch), binds ? 50 : 30);
+      for (const auto& later :
+           {floors(observer, clock::kPrivateEpochs), floors(member, 8), floors(member, 8)}) {
+        EXPECT_EQ(ns(later.in_earlier_epochs), 30);
+        EXPECT_EQ(ns(later.observed_earlier), binds ? 50 : 0);
+      }
+    }
   }
 }
 
-TEST(Epochs, AReadingThatBindsNobodyIsStillHeldToTheOthers) {
-  SharedMaxima maxima{};
-  SharedMaxima::View member(maxima);
-  SharedMaxima::View observer(maxima);
-  EXPECT_EQ(read(member, 7, 30), std::pair(0L, 0L));
-  observer.look();
-  EXPECT_EQ(observer.raise(7, host_time(50), false).in_epoch, host_time(30));
-  EXPECT_EQ(read(member, 7, 40), std::pair(30L, 0L));
+TEST(Epochs, OnlyALossThatLeavesNoDateExcusesAFallBelowAnObserver) {
+  const auto holds = [](const std::string& events, std::uint64_t next) {
+    return Trial(events)
+        .read([next](Nanos time, Observation& seen) {
+          seen.epoch = time < 5100ms ? 7 : next;
+          if (time == 5100ms) seen.observed_floor = seen.reading.time + 1ns;
+        })
+        .broken()
+        .empty();
+  };
+  const std::string cut = event("file", 5, 5.001, "file = 'region'\nfault = 'truncated'");
+  const std::string lost_page = event("file", 5, 5.001, "file = 'page'\nfault = 'deleted'");
+  const std::string marker = event("pause", 4.9, 5, "counter = 'frozen'");
+  EXPECT_FALSE(holds(cut, 8));
+  EXPECT_FALSE(holds(marker + lost_page, 8));
+  EXPECT_FALSE(holds(marker, clock::kPrivateEpochs));
+  EXPECT_TRUE(holds(lost_page, clock::kPrivateEpochs));
+  EXPECT_TRUE(holds(kOrphaning, 8));
+  EXPECT_TRUE(holds(event("file", 1, 1.001, "file = 'region'\nfault = 'remounted'") + cut, 8));
 }
 
 }  // namespace
