@@ -13,6 +13,7 @@
 #include "guest/devices.h"
 #include "guest/event_log.h"
 #include "guest/failure_note.h"
+#include "guest/handover_date.h"
 #include "guest/link.h"
 #include "guest/rescuer.h"
 #include "guest/service.h"
@@ -52,8 +53,12 @@ clock::Sources sources_of(const Options& options, const Link& link) {
   const auto absolute = [](const std::filesystem::path& path) {
     return path.empty() ? path : std::filesystem::absolute(path);
   };
-  return {absolute(options.counter), absolute(options.vmclock), absolute(link.region_mapping()->path()),
-          options.state, options.members};
+  return {absolute(options.counter),
+          absolute(options.vmclock),
+          absolute(link.region_mapping()->path()),
+          options.state,
+          options.members,
+          std::bind_front(handover_date, options.regions)};
 }
 
 // The first report that is `wanted`, if one comes in time. An agent that is `ending` makes no more, and its

@@ -31,7 +31,8 @@ def users_of_machine_clocks(part):
     return {name for name, symbol in found if MACHINE_CLOCKS.search(symbol)}
 
 
-@pytest.mark.parametrize("part", ["ptp", "sync", "rounds", "transport", "regions", "clock", "publish", "guest"])
+@pytest.mark.parametrize("part",
+                         ["ptp", "sync", "rounds", "transport", "regions", "clock", "publish", "guest"])
 def test_guest_logic_reads_no_clock_of_the_machine(part):
     assert users_of_machine_clocks(part) <= {*SERVICES, *SUPERVISORS}
 
