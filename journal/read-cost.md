@@ -56,3 +56,17 @@ The first version picked it in a lambda that the compiler did not inline, and th
 bound is now a curve, with two multiplications in a row, and that the host's time is loaded after the counter; we have not measured either. The ratio there is 1.10 to 1.16.
 
 An unbounded read stays on the careful path, at about 330 ns, and 1 µs from 16 threads: it must raise the handle's high-water mark.
+
+## UTC beside a busy hardware thread
+
+A read with its UTC took 1.51 times `clock_gettime` with one thread, and 1.92 with 16. The threads write nothing that they share, so we took the cause to be cores that run two threads, where each instruction counts.
+The usual path of `cotime_to_utc` had about 135 instructions. It loaded the whole segment before its checks, so it saved six registers and spilled five words, and it converted the same constants at every call.
+
+The handle's copy now holds those constants, and each word is loaded where it is used. That leaves about 100 instructions, and the very same results.
+
+| over `clock_gettime` | before | after |
+|---|---|---|
+| the median batch | 1.59 (1.55 to 1.65) | 1.47 (1.43 to 1.53) |
+| the batch at the 90th percentile | 1.86 (1.70 to 2.06) | 1.63 (1.51 to 1.80) |
+
+Those are the median and range of nine processes, three at a time in alternating runs on a busy EPYC VM. Each timed 601 batches of 10,000 calls. The VM does not show which of its CPUs share a core, so the cause is still an inference.
