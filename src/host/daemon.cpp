@@ -11,6 +11,7 @@
 #include "host/head_start.h"
 #include "host/lookout.h"
 #include "host/metrics.h"
+#include "host/mover.h"
 #include "host/orphans.h"
 #include "host/region_folder.h"
 #include "host/responders.h"
@@ -114,12 +115,14 @@ void run_daemon(const Options& options) {
   const platform::StopSignal stop;
   // A responder with a core of its own needs no priority.
   HeadStart head_start(options.cpu >= 0 ? 0 : options.rescue_priority);
+  platform::Descriptor watch = RegionFolder::new_watch();
+  const Mover mover(watch, head_start.granted() > 0);
   platform::survive_lost_pages();
   if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
   platform::require_stable_counter();
   Reference reference(options.reference);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
-  RegionFolder folder(options.regions, faults);
+  RegionFolder folder(options.regions, faults, std::move(watch));
 
   records::HostInfo info{
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),

@@ -5,7 +5,6 @@
 #include "config/logging.h"
 #include "host/daemon.h"
 #include "host/metrics.h"
-#include "host/mover.h"
 #include "host/reference.h"
 #include "host/sleep_hook.h"
 #include "platform/detached.h"
@@ -75,7 +74,6 @@ int run(int argc, const char* const* argv) {
     return std::max(code, origins->report_faults("cotime-host"));
   }
   check(*origins, options);
-  const Mover mover;
   platform::detach_into_processes();
   const config::Logging logging("cotime-host");
   run_daemon(options);

@@ -3,16 +3,22 @@
 // A killed thread has to run to end, and a responder may be pinned to a core that a real-time task fills. The
 // dead daemon cannot move it. So a second process sleeps until the daemon's main thread has gone, and then
 // moves the others to its own core and policy, which are known to give turns.
+//
+// Whoever closes an inotify descriptor last must wait for kernel workers, which queue behind the guests on a
+// full host. So the second process also holds the daemon's, until the daemon has gone.
 #pragma once
 
 #include <sys/types.h>
+
+#include "platform/descriptor.h"
 
 namespace cotime::host {
 
 class Mover {
  public:
-  // Construct it on the main thread, before any other. If no process can be had, the daemon does without.
-  Mover();
+  // Construct it on the main thread, before any region or lock is opened. If no process can be had, the
+  // daemon does without.
+  Mover(const platform::Descriptor& watch, bool in_head_start);
   Mover(const Mover&) = delete;
   Mover& operator=(const Mover&) = delete;
   ~Mover();

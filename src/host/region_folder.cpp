@@ -29,11 +29,17 @@ using transport::RingRegion;
 
 }  // namespace
 
-RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults)
-    : folder_(std::move(folder)), faults_(faults) {
+platform::Descriptor RegionFolder::new_watch() {
+  return platform::Descriptor{::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
+}
+
+RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults,
+                           platform::Descriptor watch)
+    : folder_(std::move(folder)), faults_(faults), watch_(std::move(watch)) {
   own();
   despite_lost_files([this] { open_ring(); });
   refresh();
+  starting_ = false;
 }
 
 void RegionFolder::own() {
@@ -54,7 +60,7 @@ void RegionFolder::own() {
 }
 
 void RegionFolder::watch() {
-  if (watch_.get() < 0) watch_ = platform::Descriptor{::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
+  if (watch_.get() < 0) watch_ = new_watch();
   constexpr std::uint32_t kEvents =
       IN_CREATE | IN_DELETE | IN_MODIFY | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
   if (watch_.get() < 0 || ::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0)
@@ -179,7 +185,8 @@ void RegionFolder::admit(const std::string& name) {
       .mapping = std::make_shared<const Mapping>(regions::map_unchecked<GuestRegion>(path, Access::kWrite))};
   allow_list_->accept<GuestRegion>(*member.mapping);
   faults_.assigned(member.port, name);
-  spdlog::info("guest {} joined on port {}", name, member.port);
+  // Each line starts a thread, which would double the time that a restart takes.
+  if (!starting_) spdlog::info("guest {} joined on port {}", name, member.port);
   port_table_.members.push_back(std::move(member));
 }
 

@@ -19,8 +19,10 @@ namespace cotime::host {
 
 class RegionFolder {
  public:
+  [[nodiscard]] static platform::Descriptor new_watch();  // Closed if the kernel refuses.
+
   // Throws if another daemon owns the folder, or its ring is bad.
-  RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults);
+  RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults, platform::Descriptor watch = {});
 
   // Readable when the folder has changed.
   [[nodiscard]] int changes() const { return watch_.get(); }
@@ -72,6 +74,7 @@ class RegionFolder {
   std::map<std::string, monitor::Trouble> refusals_;  // By guest; each is logged once, and tried again.
   monitor::Trouble ring_refusal_;
   std::uint64_t lost_pages_ = 0;
+  bool starting_ = true;
   bool incomplete_ = true;
   bool only_guests_changed_ = false;
 };

@@ -1,9 +1,11 @@
 """Real-time loops leave each core some time, but never two cores at once."""
 
 import os
+import signal
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from prerequisites import require
@@ -82,3 +84,22 @@ def test_a_daemon_that_may_not_be_real_time_says_so_and_serves(plant):
     plant.boot("press")
     daemon.terminate()
     assert b"RLIMIT_RTPRIO" in daemon.communicate()[1]
+
+
+def test_a_killed_daemon_leaves_the_wait_for_the_kernels_workers_to_its_mover(plant):
+    """The last to close an inotify descriptor waits for them, and they may be starved."""
+    plant.start_daemon()
+    plant.boot("press")
+    children = Path(f"/proc/{plant.daemon.pid}/task/{plant.daemon.pid}/children").read_text().split()
+    [mover] = [int(child) for child in children if "mover" in Path(f"/proc/{child}/comm").read_text()]
+    held = Path(f"/proc/{mover}/fdinfo")
+    wait_for(lambda: len(os.listdir(held)) <= 1 and not os.sched_getscheduler(mover), 10, "mover")
+    os.kill(mover, signal.SIGSTOP)
+    try:
+        plant.daemon.kill()
+        plant.daemon.wait()
+        assert any("inotify wd:" in each.read_text() for each in held.iterdir())
+        plant.start_daemon()
+        plant.boot("lathe")
+    finally:
+        os.kill(mover, signal.SIGKILL)
