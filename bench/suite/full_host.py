@@ -5,11 +5,14 @@ Each guest, each loop outside a guest and the daemon is a session, and so a sche
 
 import os
 import random
+import select
 import signal
+import sys
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from applications import Applications, Work, plant_mix
 from by_hand import Gate, Host, Process
@@ -20,6 +23,7 @@ from scheduling import TOP_PRIORITY, WEIGHTY, confined, loop, permitted
 from watch import now
 
 PAUSE_S = 0.3
+SLOW_DEATH_S = 0.2
 
 
 @dataclass(frozen=True)
@@ -89,7 +93,14 @@ class FullHost(Host):
         return start
 
     def kill_daemon(self) -> None:
-        self.kill([self.daemon])
+        """If it is slow to end, this prints where its threads wait."""
+        with open(os.pidfd_open(self.daemon.pid), "rb", buffering=0) as ended:
+            self.daemon.kill()
+            while not select.select([ended], [], [], SLOW_DEATH_S)[0]:
+                with suppress(OSError):
+                    waits = map(Path.read_text, Path(f"/proc/{self.daemon.pid}").glob("task/*/wchan"))
+                    print("a killed daemon still waits in", *waits, file=sys.stderr)
+        self.daemon.wait()
         self.daemons_that_failed += self.daemon.returncode != -signal.SIGKILL
 
     def boot(self) -> float:
