@@ -66,7 +66,9 @@ A child differs from a thread in these ways, each of which needed care:
 | `getpid` gives its own id | The store asks for the program's, when it stops that for a new mount |
 | The journal would show its id on each line | The log keeps a plain thread if it goes to the journal, which is no disk |
 
-Outside systemd the work stays in threads. Nothing there waits for the end's report, and the simulator's pauses go by threads.
+One difference remains. A thread that the child starts, such as the log's writer, is out of the rescuer's reach. If a controller starves it just while it holds a lock, the watchdog restarts the agent. We have not seen that.
+
+Outside systemd the work stays in threads. The simulator's pauses go by threads, and were not checked with children. So another supervisor still learns of such an end only at the thaw.
 
 These were weighed on paper: `KillMode=none`, which systemd has deprecated; and a thin parent as the main process, which changes the pid that operators signal.
 

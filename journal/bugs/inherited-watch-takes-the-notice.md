@@ -15,5 +15,9 @@ With a watch each, both got 400 ms.
 | Do that at the child's first check, if the parent still has the watch | The same, whenever that check comes before the parent's exit |
 | Have the child set the old timer as well, until the parent checks | A parent that is slow looks like one that will never check again, and loses that notice |
 | Refuse the child's check | It stops that daemon too |
+| Make the descriptor an `epoll` set, with a timer for each process | On paper, no notice is lost. But a parent that keeps the watch and never checks leaves it ready for good, and the child spins |
+
+**Why every option costs a program that works today.** An `epoll` set that was made before the fork shows both processes one timer, whatever the library puts under its number.
+After the child's check, that timer must stay ready if the parent is only slow. It must not if the parent has left the loop to the child. At that moment the two look the same.
 
 **Test.** `test_a_forked_childs_check_leaves_its_parent_the_wake_up`, in tests/clock/library/test_watch.py, is expected to fail.
