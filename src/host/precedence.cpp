@@ -25,10 +25,14 @@ constexpr Nanos kSwitches{20'000};
 // The mean gap is a quarter longer than this least one, so a controller loses 5% at most.
 constexpr Nanos kBetweenCalls = 16 * (kLongestHold + kSwitches);
 
-constexpr Nanos kLongestTurn{180'000};
+// Each change of turns takes a core from some guest in the middle of its round.
+constexpr Nanos kLongestTurn{500'000};
 
 // So even four responders on one core leave it some time.
 constexpr int kRestPerTurn = 4;
+
+// So much earlier rest counts. It lets the responders see a group of guests through with no pause.
+constexpr Nanos kRestInHand = rounds::kTick;
 
 constexpr int kLeastPriority = 1;
 
@@ -69,7 +73,9 @@ HostTime Precedence::end_turn(HostTime now) {
     return now;
   }
   if (std::chrono::abs(now - raised_at_) >= raised_for_ || platform::own_priority() == 0) fall();
-  return now + kRestPerTurn * (std::min(std::chrono::abs(now - turn_began_), kLongestTurn) + kSwitches);
+  const Nanos turn = std::min(std::chrono::abs(now - turn_began_), kLongestTurn) + kSwitches;
+  rested_ = std::clamp(rested_ + turn, now - kRestInHand, now) + kRestPerTurn * turn;
+  return std::max(rested_, now + turn);
 }
 
 // A call may have lifted it at any moment, and its priority may have been taken back.

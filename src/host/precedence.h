@@ -47,6 +47,7 @@ class Precedence {
   pid_t thread_ = 0;                       // Written only at kNormal.
   HostTime raised_at_{};
   Nanos raised_for_{};
+  HostTime rested_{};  // When it has rested for all its turns.
 
   // Of the present turn.
   bool answers_call_ = false;

@@ -23,6 +23,10 @@ constexpr int kPortsBetweenChecks = 16;
 // An idle core wakes sooner. A responder that comes this late has had to wait for another task.
 constexpr Nanos kKeptWaiting{200'000};
 
+// A controller is in the way of many turns. The kernel, or a hypervisor below it, holds up only a few.
+constexpr int kRecentTurns = 64;
+constexpr double kOftenKeptWaiting = 0.25;
+
 // A guest makes up for a single missed round by itself.
 constexpr Nanos kUnservedTooLong = 2 * kTick;
 
@@ -84,6 +88,8 @@ void Responder::run(const std::stop_token& stop) {
 void Responder::heed_lateness(HostTime now, Nanos late) {
   latency_ += (late - latency_) / kLatencySmoothing;
   if (priority_ == 0) return;
+  raised_turns_ = precedence_.raised() ? std::min(raised_turns_ + 1, kRecentTurns) : 0;
+  if (raised_turns_ > 0) kept_waiting_ += ((late >= kKeptWaiting ? 1 : 0) - kept_waiting_) / raised_turns_;
   bool needed = !due(now, crew_.kept_apart, kCallsLast);
   if (late >= kKeptWaiting && due(now, guests_asked_, kTick)) {
     guests_asked_ = now;
@@ -92,7 +98,7 @@ void Responder::heed_lateness(HostTime now, Nanos late) {
     };
     if (std::ranges::any_of(server_.ports().members(), suffers)) {
       needed = true;
-      if (precedence_.raised()) crew_.kept_apart = now;
+      if (precedence_.raised() && kept_waiting_ >= kOftenKeptWaiting) crew_.kept_apart = now;
     }
   }
   if (needed) precedence_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
@@ -129,7 +135,7 @@ HostTime Responder::attend(const std::stop_token& stop) {
   bool relieved = !polls && one_listens(kResponders, house_kept_);
   if (!relieved) {
     server_.begin_sweep();
-    expect(house_kept_, true);
+    longest_linger_ = expect(house_kept_, true).longest_linger(house_kept_);
   }
   for (Nanos at_least{}; fine && !stop.stop_requested();) {
     relieved = relieved || !listen(at_least);
@@ -140,8 +146,9 @@ HostTime Responder::attend(const std::stop_token& stop) {
     }
     const rounds::Schedule schedule = expect(now, !relieved);
     if (relieved) return next_turn(now + kStandBy, schedule, kStandBy);
-    if (!precedence_.goes_on(now)) return now;
-    if (!server_.idle(now)) continue;
+    if (!precedence_.goes_on(now)) return next_turn(now, schedule, kStandBy);
+    longest_linger_ = schedule.longest_linger(now);
+    if (!has_finished(now)) continue;
     if (polls ? schedule.guests == 0 : !schedule.listens(now))
       return next_turn(now, schedule, rounds::kShortestSleep);
     // A look at the bookings delays whatever arrives meanwhile, so it takes a small share of the time.
@@ -202,12 +209,18 @@ void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
 bool Responder::listen(Nanos at_least) {
   const HostTime began = crew_.reference.now();
   for (HostTime now = began; !due(now, house_kept_, kHousePeriod); now = crew_.reference.now()) {
-    if ((due(now, began, at_least) && server_.idle(now)) || !precedence_.goes_on(now)) break;
+    if ((due(now, began, at_least) && has_finished(now)) || !precedence_.goes_on(now)) break;
     if (one_listens(number_, now) && !server_.holds_request()) return false;
     crew_.posts[number_].listened.store(now, std::memory_order_relaxed);
     server_.work(now);
   }
   return true;
+}
+
+// One that cannot rise does not linger: it needs all its share of the CPU for glances.
+bool Responder::has_finished(HostTime now) {
+  return server_.idle(now) &&
+         (priority_ == 0 || !linger_.goes_on(now, server_.last_reply(), longest_linger_));
 }
 
 bool Responder::one_listens(std::size_t among_first, HostTime now) const {

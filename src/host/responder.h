@@ -64,6 +64,7 @@ class Responder {
   [[nodiscard]] bool keep_house();
   void publish(HostTime now, ReferenceStanding::Word vouched);
   [[nodiscard]] bool listen(Nanos at_least);
+  [[nodiscard]] bool has_finished(HostTime now);
   [[nodiscard]] bool one_listens(std::size_t among_first, HostTime now) const;
   rounds::Schedule expect(HostTime now, bool listens);
   [[nodiscard]] HostTime next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const;
@@ -79,7 +80,11 @@ class Responder {
   HostTime guests_asked_{};  // Whether they go unserved.
   HostTime house_kept_{};
   HostTime last_fine_{};
-  Nanos latency_{};  // See rounds::Schedule.
+  Nanos latency_{};          // See rounds::Schedule.
+  int raised_turns_ = 0;     // The recent ones, since it last rose.
+  double kept_waiting_ = 0;  // The share of them for which it was.
+  rounds::Linger linger_;
+  Nanos longest_linger_{};
   transport::Latest<DaemonReport> report_;
   std::atomic<std::uint64_t> heartbeats_ = 0;
 };

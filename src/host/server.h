@@ -39,6 +39,7 @@ class Server {
   // Whether it has looked at each expected guest's lane, and no guest is in the middle of a
   // burst.
   [[nodiscard]] bool idle(HostTime now) const;
+  [[nodiscard]] HostTime last_reply() const { return last_reply_; }
   [[nodiscard]] bool holds_request() const { return ring_.holds_request() || faults_.holds_parcel(); }
 
   // Its share of the fields.

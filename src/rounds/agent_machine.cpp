@@ -20,6 +20,7 @@ AgentMachine::AgentMachine(const sync::Settings& settings, ptp::DiscardCounts& d
     : synchronizer_(settings),
       discards_(discards),
       usual_period_(settings.period),
+      auto_rate_(settings.auto_rate),
       period_(settings.period) {}
 
 Action AgentMachine::on(const Woke& event) {
@@ -39,7 +40,7 @@ Action AgentMachine::on(const Woke& event) {
   // Spinning for a dead daemon would, summed over the guests, starve the one that is starting.
   sent_ = std::exchange(daemon_lives_, false);
   if (!sent_) return Check{};
-  burst_.begin_round(event.paths, longest_spin(guests()));
+  burst_.begin_round(event.paths, longest_spin(guests() / cores_));
   return next_exchange();
 }
 
@@ -130,6 +131,11 @@ Nanos AgentMachine::choose_period() const {
     least = std::max(least, std::min(usual_period_, kTick));  // Haste does not bring it back.
   } else if (!sent_ || !burst_.served()) {
     while (period > kTick) period /= 2;  // A missed round is made up as soon as the rest allows.
+  } else if (auto_rate_ && period >= usual_period_) {
+    // In a crowd, a guest with time in hand leaves the cores and the daemon to those that have none. The
+    // period is rounded up, and two of it must fit in that time.
+    const Nanos spare = synchronizer_.holdover_margin() - sync::kRideThrough;
+    least = std::max(least, std::min({guests() * kRoundCost, spare / 4, kSlowestPeriod}));
   }
   while (period < least) period *= 2;
   return period;

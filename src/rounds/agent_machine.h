@@ -39,6 +39,7 @@ class AgentMachine {
   Burst burst_;
   RoughTime rough_;
   Nanos usual_period_;
+  bool auto_rate_;
   Nanos period_;
   Nanos least_period_{};
   std::int64_t cores_ = 1;  // On which all the guests may spin.

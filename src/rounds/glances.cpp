@@ -1,5 +1,7 @@
 #include "rounds/glances.h"
 
+#include <utility>
+
 namespace cotime::rounds {
 namespace {
 
@@ -8,6 +10,10 @@ constexpr double kGlanceCostNs = 25'000;
 
 // No guest on an idle host comes later.
 constexpr Nanos kBusy{1'000'000};
+
+// Lingering that does not pay is still tried after about one burst in so many, and so many lingers that paid
+// are remembered.
+constexpr int kLingerMemory = 16;
 
 }  // namespace
 
@@ -41,6 +47,12 @@ bool Schedule::awaits(HostTime now) const {
                              [now](HostTime due) { return due < now - kBusy && due > now - 8 * kRest; });
 }
 
+Nanos Schedule::longest_linger(HostTime now) const {
+  const auto due =
+      std::ranges::count_if(appointments, [now](HostTime time) { return time <= now && time > now - kRest; });
+  return std::min(2 * kPlace * due, kLeastSpin) - latency;
+}
+
 HostTime Schedule::next_turn(HostTime now, std::span<const HostTime> promised, Nanos apart) const {
   HostTime turn = next_glance(now);
   for (const HostTime other : promised) {
@@ -48,6 +60,20 @@ HostTime Schedule::next_turn(HostTime now, std::span<const HostTime> promised, N
       turn = std::max({turn, next_glance(other + Nanos{1}), other + apart});
   }
   return turn;
+}
+
+// A guest that comes during a linger has been saved a gap between glances.
+bool Linger::goes_on(HostTime now, HostTime last_reply, Nanos longest) {
+  if (std::exchange(lull_, last_reply) != last_reply) {
+    saved_ =
+        std::min(saved_ + kShortestSleep / (lingers_ ? 1 : kLingerMemory), kLingerMemory * kShortestSleep);
+    lingers_ = saved_ > Nanos::zero();
+  }
+  if (lingers_ && std::chrono::abs(now - lull_) >= longest) {
+    saved_ -= std::max(longest, Nanos::zero());
+    lingers_ = false;
+  }
+  return lingers_;
 }
 
 }  // namespace cotime::rounds

@@ -56,11 +56,29 @@ struct Schedule {
   [[nodiscard]] bool listens(HostTime now) const { return next_glance(now) < now + kShortestSleep; }
   // Whether a guest is late, but not yet by so much that it must be paused or dead.
   [[nodiscard]] bool awaits(HostTime now) const;
+  // How long to wait for the next guest after a burst: see Linger. It grows with the guests that are due, and
+  // is nothing for a responder that is short of CPU time itself.
+  [[nodiscard]] Nanos longest_linger(HostTime now) const;
 
   // When a responder that goes to sleep should wake. `promised` has the others' times, in order. It leaves
   // them the glances that they will take anyway, and takes the next that is `apart` from theirs. So they take
   // turns, and one that is kept from running only doubles a gap.
   [[nodiscard]] HostTime next_turn(HostTime now, std::span<const HostTime> promised, Nanos apart) const;
+};
+
+// Guests that wait for one core come one after another, each as soon as the last has finished its round. That
+// is just after a responder that glances has gone to sleep, so each would spin for a whole gap. A responder
+// therefore lingers after a burst. Guests that each wait for a core of their own do not come like that, so it
+// keeps count, and lingers only for as long as that pays.
+class Linger {
+ public:
+  // Call it throughout each lull. `last_reply` is when that began.
+  [[nodiscard]] bool goes_on(HostTime now, HostTime last_reply, Nanos longest);
+
+ private:
+  HostTime lull_{};
+  bool lingers_ = false;
+  Nanos saved_{};
 };
 
 }  // namespace cotime::rounds

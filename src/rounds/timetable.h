@@ -20,14 +20,20 @@ namespace cotime::rounds {
 // wake-up.
 constexpr Nanos kTick = sync::kDefaultPeriod;
 
+// Of those that a guest chooses by itself.
+constexpr Nanos kSlowestPeriod = 16 * kTick;
+
 // How long a guest rests after a round in which it spun in vain, on a crowded host. Twice this is the most
 // for one that is SYNCED.
 constexpr Nanos kRest = 8 * kTick;
 
-// The most that a guest spins for a responder in one round. It is its share of that rest, but always
-// enough for a few glances, and never so long that a controller beside it would lose more than a cycle.
+// Enough for a few glances.
+constexpr Nanos kLeastSpin{250'000};
+
+// The most that a guest spins for a responder in one round, where so many have one core to spin on. It is its
+// share of that rest, but never so long that a controller beside it would lose more than a cycle.
 [[nodiscard]] constexpr Nanos longest_spin(std::int64_t guests) {
-  return std::clamp(kRest / std::max<std::int64_t>(guests, 1), Nanos{250'000}, Nanos{1'200'000});
+  return std::clamp(kRest / std::max<std::int64_t>(guests, 1), kLeastSpin, Nanos{1'200'000});
 }
 
 // Each guest's share of the daemon's time: about one burst.
@@ -51,7 +57,6 @@ struct Booking {
 // of the usual periods, and nobody moves when a guest joins or leaves. Ports count from 1.
 [[nodiscard]] inline Nanos phase_of(std::uint16_t port) {
   constexpr int kGroup = 32;
-  constexpr Nanos kSlowestPeriod = 16 * kTick;
   return spread_over(kSlowestPeriod, (port - 1) / kGroup) + kPlace * ((port - 1) % kGroup);
 }
 

@@ -82,10 +82,24 @@ TEST_F(RaisedResponder, DoesNotSleepThroughACall) {
 }
 
 TEST_F(RaisedResponder, LeavesNormalTasksTimeUnderAFloodEvenIfFourShareACore) {
-  const Turn turn = take_turn(100ms);
-  EXPECT_EQ(turn.above_controllers, 0us);
-  EXPECT_GT(turn.real_time, 0us);
-  EXPECT_LT(5 * turn.real_time, turn.with_rest);
+  Nanos taken{};
+  while (now < kRaisedAt + 100ms) {
+    const Turn turn = take_turn(100ms);
+    EXPECT_EQ(turn.above_controllers, 0us);
+    ASSERT_GT(turn.real_time, 0us);
+    EXPECT_LE(turn.real_time, 500us);
+    EXPECT_LT((taken < 2500us ? 2 : 5) * turn.real_time, turn.with_rest);
+    taken += turn.real_time;
+  }
+}
+
+TEST_F(RaisedResponder, SeesAGroupThroughOnItsEarlierRestButNoMoreHoweverLongThatWas) {
+  for (const Nanos rested : {10ms, 500ms}) {
+    now += rested;
+    EXPECT_LT(take_turn(1ms).with_rest, 1100us);
+    for (int turn = 0; turn < 4; ++turn) take_turn(1ms);
+    EXPECT_GT(take_turn(1ms).with_rest, 2500us);
+  }
 }
 
 TEST_F(RaisedResponder, IsNormalAgainInTimeAndThenNeitherRestsNorCanBeCalled) {

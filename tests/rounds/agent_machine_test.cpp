@@ -25,7 +25,8 @@ struct Tally {
 
 class World {
  public:
-  explicit World(Nanos period = kTick) : agent_({.period = period, .auto_rate = false}, discards_) {}
+  explicit World(Nanos period = kTick, bool auto_rate = false)
+      : agent_({.period = period, .auto_rate = auto_rate}, discards_) {}
 
   HostTime now = host_time(1'600'000 * kTick.count()) + 3ms;
   Nanos counter_ahead = -5h;
@@ -278,6 +279,30 @@ TEST(AgentMachine, DoesNotKeepMissingADaemonThatTakesTurnsOnItsCore) {
     for (int round = 0; round < 200; ++round) longest = std::max(longest, world.time_until_served());
     EXPECT_LT(longest, 50ms) << slice.count();
     EXPECT_LE(world.run_for(1s).rounds, 1s / kTick + 2) << slice.count();
+  }
+}
+
+TEST(AgentMachine, AGuestThatHasEnteredMakesRoomInACrowdAndCanStillRideOutAnOutage) {
+  for (const std::int64_t guests : {256, 1024}) {
+    World world(kTick, true);
+    world.counter_ahead = 5h;
+    world.host.least_period = least_period(static_cast<std::size_t>(guests));
+    world.run_for(1s);
+    const HostTime began = world.now;
+    for (int round = 0; round < 100; ++round) {
+      world.run_rounds(1);
+      EXPECT_GT(world.margin(), 400ms + 2 * (world.booking.next_round - world.now)) << guests;
+    }
+    EXPECT_LT(100 * guests, (world.now - began) / 100us) << guests;
+  }
+}
+
+TEST(AgentMachine, AGuestKeepsItsRateIfThatIsSetOrThereIsNoCrowd) {
+  for (const auto& [guests, auto_rate] : {std::pair{256U, false}, {64U, true}}) {
+    World world(kTick, auto_rate);
+    world.counter_ahead = 5h;
+    world.host.least_period = least_period(guests);
+    EXPECT_GT(world.run_for(2s).served, 2s / kTick - 4) << guests;
   }
 }
 

@@ -65,6 +65,46 @@ TEST(Glances, AResponderThatWakesLateLooksLessOftenButWithinAGuestsSpin) {
   EXPECT_LT(gap(kTick), longest_spin(24));
 }
 
+struct Lingered {
+  int caught = 0;
+  Nanos spent{};
+};
+
+// The next of 100 guests comes `gap` after each burst.
+Lingered linger_for(Linger& linger, HostTime& now, Nanos gap) {
+  Lingered lingered;
+  for (int guest = 0; guest < 100; ++guest, now += gap) {
+    Nanos waited{};
+    while (waited < gap && linger.goes_on(now + waited, now, 200us)) waited += 10us;
+    lingered.caught += waited == gap ? 1 : 0;
+    lingered.spent += waited;
+  }
+  return lingered;
+}
+
+TEST(Glances, AResponderLingersOnlyWhileGuestsComeOnEachOthersHeels) {
+  Linger linger;
+  HostTime now = kStart;
+  for (int change = 0; change < 2; ++change) {
+    EXPECT_GT(linger_for(linger, now, 60us).caught, 60);
+    EXPECT_EQ(linger_for(linger, now, 60us).caught, 100);
+    EXPECT_LT(linger_for(linger, now, 1ms).spent, 100 * 30us);
+    EXPECT_LT(linger_for(linger, now, 1ms).spent, 100 * 10us);
+  }
+}
+
+TEST(Glances, NobodyLingersForGuestsThatAreNotDueOrWhenShortOfCpuTime) {
+  const auto longest = [](HostTime due, Nanos latency = {}) {
+    const std::vector<HostTime> crowd(1000, due);
+    return Schedule{.appointments = crowd, .latency = latency}.longest_linger(kStart);
+  };
+  EXPECT_GT(longest(kStart - 1ms), 100us);
+  EXPECT_LE(longest(kStart - 1ms), longest_spin(1000));
+  EXPECT_LE(longest(kStart - 1ms, 300us), 0us);
+  for (const HostTime due : {kStart + 1ms, kStart - 1s, HostTime::min(), HostTime::max()})
+    EXPECT_EQ(longest(due), 0us);
+}
+
 TEST(Glances, APausedGuestIsForgotten) {
   const auto paused = [](HostTime) { return kStart; };
   EXPECT_LT(glances_in(60s, paused), 60s / kTick + 500);
