@@ -241,6 +241,25 @@ int cotime_from_tai_many(cotime_clock* clock, const int64_t* tai_ns, size_t coun
 /* SUSPENDED: the host's clock broke its steering_limit_ppm, and has not kept it for long enough since. */
 enum { COTIME_LIMIT_NONE = 0, COTIME_LIMIT_IN_FORCE = 1, COTIME_LIMIT_SUSPENDED = 2 };
 
+enum {
+  COTIME_SOURCE_UNKNOWN = 0, /* The host asks nobody, or this guest has had no answer for 4 s. */
+  COTIME_SOURCE_FOLLOWING = 1,
+  COTIME_SOURCE_LOST = 2,   /* The time daemon follows nothing. */
+  COTIME_SOURCE_SILENT = 3, /* It does not answer. */
+  COTIME_SOURCE_BAD_REPLY = 4,
+  COTIME_SOURCE_UNREACHABLE = 5 /* It does not run, or may not be asked. */
+};
+enum { COTIME_PROGRAM_NONE = 0, COTIME_PROGRAM_PTP4L = 1, COTIME_PROGRAM_CHRONYD = 2 };
+
+/* What the host's time daemon says that it follows. None of it is proved, and no bound rests on it. */
+typedef struct {
+  int16_t state;       /* A COTIME_SOURCE_ value. The last three fields are 0 unless it is FOLLOWING. */
+  int16_t program;     /* A COTIME_PROGRAM_ value: who was asked. */
+  int32_t clock_class; /* The grandmaster's, or chronyd's stratum. */
+  uint64_t id;         /* The grandmaster's identity, or chronyd's reference id. */
+  int64_t offset_ns;   /* As last measured. Positive if the host was ahead. */
+} cotime_source;
+
 /* How the host's system clock stands. A translation is bounded against that clock, not against true UTC. */
 typedef struct {
   int32_t synchronized;       /* 1 if the host's time daemon says that it follows a source. */
@@ -255,7 +274,9 @@ typedef struct {
   double steering_limit_ppm;
   uint64_t steps;    /* Of the system clock, since the host daemon started. */
   uint64_t breaches; /* Of the steering limit, likewise, steps aside. */
-  uint64_t reserved[4];
+  cotime_source source;
+  uint64_t
+      utc_dropouts; /* Times that the host's translations left SYNCED, since the outage before its daemon. */
 } cotime_standing;
 
 /* Returns 0, or -ENODATA if the host has published nothing. */

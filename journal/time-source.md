@@ -1,28 +1,43 @@
 # Asking the time daemon what it follows
 
-A guest cannot tell that its host has lost the grandmaster, since the kernel keeps only the last word of whatever steers the system clock.
-A first design is in experiments/time_source/ask.patch, which applies at b6d0f8e. It is unfinished, and is not in the product.
+A guest could not tell that its host had lost the grandmaster. The kernel keeps only the last word of whatever steers the system clock, and phc2sys goes on copying a network card that follows nothing.
+In a trial made beforehand, cotime still said `synchronized` 55 s after the grandmaster's death.
 
 ## The design
 
-A thread of the daemon asks ptp4l or chronyd twice a second. The answer takes four spare words of the translation, and three reserved ones of `cotime_standing`.
-Zero means unknown, so no size changes. An answer more than 3 s older than the guest's clock is unknown too.
+A thread of the daemon asks ptp4l or chronyd twice a second, and nothing ever waits for that thread. The answer takes spare words of the translation, and the reserved ones of `cotime_standing`.
+Zero means unknown, so no size changes, and a 0.5.0 host or program needs nothing. Python's `Standing` has the new fields outside its tuple, as `os.stat_result` does; a longer tuple would break unpacking.
 
-- The state comes from ptp4l's ports, and not from `gmPresent`. In a trial made beforehand, that stayed true after the grandmaster died.
-- Each question has a fresh socket, so that a late reply cannot pass for a new one. Its name is abstract, and needs no writable folder.
+- **The state comes from ptp4l's ports.** In a trial made beforehand, `gmPresent` stayed true after the grandmaster died.
+- **chronyd's state comes from its list of sources.** `tracking` describes the last update, however old that is.
+- **Each dialogue has a fresh socket,** so a late reply cannot pass for a new one. ptp4l also hands the network's management replies to whoever wrote to it last, so we skip those with another sequence id.
+- **There is no setting for the domain.** ptp4l ignores a request for another, which looks like a hang. So after a silence we send one request for each of 256 domains and both transports, and keep the one that is answered.
+- **An answer carries its own date, and a new daemon leaves the last one's in place** until it has its own. In the first design the state was unknown at each restart, so a program that checks it would have stopped in just the outage that its cycle rides out.
+- **It changes no status.** SYNCED is proved against the host's clock, and this is only another program's word.
 
-## What was tried
+## The right to ask ptp4l
+
+Debian's ptp4l 3.1.1 makes its socket `root:root` with mode 0660 at each start, and has no read-only one. Whoever may write to it may also set its priority, and so take over the plant's time.
+Only the last option was built.
+
+| option | why not |
+|---|---|
+| Root's group for the daemon | One line. But the daemon reads what every guest writes, and would hold that power |
+| An access control list on the socket, set by a path unit | The same power, and a race with each restart of ptp4l |
+| A drop-in for `ptp4l@.service` | The same power, and it misses a ptp4l that another unit starts |
+| **A deputy that systemd starts on demand,** with root's group | It costs a process on hosts that run ptp4l. It reads nothing of the daemon's request, so the daemon can learn the state and do no more |
+
+chronyd answers these questions from anyone on the loopback interface.
+
+## Dropouts in UTC
+
+They are the host's, and the same for every guest, so the daemon counts each once rather than 512 times. It learns of its own outage from the translations that the last daemon left in the regions, by majority.
+Counting in each agent would also see a reading and a translation whose bounds pass 1 µs only together. But the agent's main thread wakes once a second, and a stall is over in tens of milliseconds.
+
+## What failed
 
 | trial | result |
 |---|---|
-| 100,000 seeded, damaged answers for each parser, under ASan and UBSan | Passed |
-| A mock ptp4l, a real daemon and a guest | It has not been run. |
-| Debian's ptp4l 3.1.1, in an emulated VM | Rightly unreachable before its start, and lost with no grandmaster. **It stayed lost for 25 s with a grandmaster,** though it measured offsets, so the test failed there |
-| A real grandmaster's death or replacement; a real chronyd | Not reached |
-
-The test used `clock_servo nullf`. That servo probably never locks, which would leave the port UNCALIBRATED. The patch now uses the PI servo, untried.
-
-## What is left
-
-That ptp4l made its socket `root:root` with mode 0660, and its manual names no read-only one. So the packaged daemon, which runs as `cotime`, cannot ask it. The patch asks nobody by default.
-It also lacks the alerts, the runbook's entries, the manual, and tests of Python and of mixed releases. It lengthens Python's `Standing`, which would break a program that unpacks that tuple.
+| ptp4l with `clock_servo nullf`, to leave the VM's clock alone | It stayed lost for 25 s with a grandmaster. With the PI servo, the port reaches SLAVE |
+| The first packaged deputy | Always unreachable. It read `time_source = "auto"` as a daemon started by hand does, and asked nobody. Only the test with the real units showed it |
+| ptp4l with its default `sanity_freq_limit`, under emulation | Its port left SLAVE every 1 to 3 s, and the guests showed it. The test passed, in 217 s, but could not tell its own faults from those |

@@ -56,6 +56,37 @@ groups:
         annotations:
           summary: "The system clock of {{ $labels.instance }} stepped or broke steering_limit_ppm"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostclockbroke
+      - alert: CotimeHostSourceLost
+        expr: cotime_host_source_state > 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The time daemon of {{ $labels.instance }} has lost its source, or cannot be asked"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostsourcelost
+      # If a switch or another host takes a dead grandmaster's place, ptp4l still follows something.
+      - alert: CotimeGrandmasterDegraded
+        expr: >-
+          cotime_host_source_class > min_over_time(cotime_host_source_class[1d])
+          and on (instance) cotime_host_source_info{program="ptp4l"}
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} follows a grandmaster of a worse class than before"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegrandmasterdegraded
+      # If your hosts are on several PTP networks, add the label that tells them apart to both lists.
+      - alert: CotimeGrandmastersDiffer
+        expr: count by (job) (count by (job, source) (cotime_host_source_info{program="ptp4l",source!=""})) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The hosts follow {{ $value }} different grandmasters"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegrandmastersdiffer
+      - alert: CotimeUtcDroppedOut
+        expr: cotime_host_since_utc_dropout_seconds < 300
+        labels: {severity: warning}
+        annotations:
+          summary: "UTC and TAI left SYNCED for all guests of {{ $labels.instance }}"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeutcdroppedout
       - alert: CotimeHostShortfall
         expr: cotime_host_shortfalls > 0
         for: 5m

@@ -192,6 +192,45 @@ tests:
           - exp_labels: {job: cotime, instance: north, severity: warning}
             exp_annotations: {summary: "The system clock of north follows nothing, so its guests' UTC may be far off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostclockunsynchronized"}
 
+  - name: one host loses the grandmaster and then follows a switch, while another changes its NTP server
+    interval: 15s
+    input_series:
+      - {series: 'cotime_host_source_state{job="cotime",instance="north"}', values: 1x3 2x3 1x20}
+      - {series: 'cotime_host_source_state{job="cotime",instance="west"}', values: 0x28}
+      - {series: 'cotime_host_source_class{job="cotime",instance="north"}', values: 6x3 NaN NaN NaN NaN 248x20}
+      - {series: 'cotime_host_source_class{job="cotime",instance="east"}', values: 2x3 3x24}
+      - {series: 'cotime_host_source_info{job="cotime",instance="north",program="ptp4l",source="a"}', values: 1x3 stale}
+      - {series: 'cotime_host_source_info{job="cotime",instance="north",program="ptp4l"}', values: _x4 1x3 stale}
+      - {series: 'cotime_host_source_info{job="cotime",instance="north",program="ptp4l",source="b"}', values: _x8 1x20}
+      - {series: 'cotime_host_source_info{job="cotime",instance="south",program="ptp4l",source="a"}', values: 1x28}
+      - {series: 'cotime_host_source_info{job="cotime",instance="east",program="chronyd",source="c"}', values: 1x28}
+      - {series: 'cotime_host_since_utc_dropout_seconds{job="cotime",instance="south"}', values: 0+15x28}
+    alert_rule_test:
+      - eval_time: 105s
+        alertname: CotimeHostSourceLost
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "The time daemon of north has lost its source, or cannot be asked", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostsourcelost"}
+      - {eval_time: 105s, alertname: CotimeGrandmastersDiffer, exp_alerts: []}
+      - {eval_time: 105s, alertname: CotimeGrandmasterDegraded, exp_alerts: []}
+      - {eval_time: 5m, alertname: CotimeHostSourceLost, exp_alerts: []}
+      - eval_time: 5m
+        alertname: CotimeGrandmasterDegraded
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "north follows a grandmaster of a worse class than before", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegrandmasterdegraded"}
+      - eval_time: 5m
+        alertname: CotimeGrandmastersDiffer
+        exp_alerts:
+          - exp_labels: {job: cotime, severity: warning}
+            exp_annotations: {summary: "The hosts follow 2 different grandmasters", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegrandmastersdiffer"}
+      - eval_time: 1m
+        alertname: CotimeUtcDroppedOut
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: south, severity: warning}
+            exp_annotations: {summary: "UTC and TAI left SYNCED for all guests of south", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeutcdroppedout"}
+      - {eval_time: 6m, alertname: CotimeUtcDroppedOut, exp_alerts: []}
+
   - name: a reboot clears the counts, and is no dropout
     interval: 15s
     input_series:

@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "base/time.h"
+#include "monitor/describe.h"
 
 namespace cotime::cli {
 
@@ -59,6 +60,10 @@ std::string host_clock_text(const nlohmann::json& clock) {
                       ? "no steering_limit_ppm"
                       : fmt::format("steering_limit_ppm {:g} {}", clock.value("steering_limit_ppm", 0.0),
                                     clock.at("limit") == "in_force" ? "kept" : "broken"));
+  if (const auto dropouts = clock.value("utc_dropouts", std::uint64_t{0}); dropouts > 0)
+    parts.push_back(fmt::format("{} UTC dropout{}", dropouts, dropouts == 1 ? "" : "s"));
+  if (clock.value("/source/state"_json_pointer, "unknown") != "unknown")
+    parts.push_back(monitor::source_text(clock.at("source")));
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 

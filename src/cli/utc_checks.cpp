@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "cli/guest_checks.h"
 #include "cli/text.h"
+#include "monitor/describe.h"
 
 namespace cotime::cli {
 namespace {
@@ -47,11 +48,19 @@ Finding check_host_clock(const json& survey) {
   if (!survey.contains("host_clock"))
     return {"utc", kUnknown, "no daemon reports on the host's system clock"};
   const json& clock = survey.at("host_clock");
-  // A plant that uses only the reference has nothing to mend here.
-  if (clock.at("limit") == "none" && survey.value("/chrony/state"_json_pointer, "off") == "off")
-    return {"utc", kOk,
-            "no bound of 1 us is asked for; the host's system clock is " + host_clock_text(clock)};
   std::vector<Problem> problems;
+  if (const std::string state = clock.value("/source/state"_json_pointer, "unknown");
+      state != "unknown" && state != "following") {
+    problems.push_back(
+        {"the host's " + monitor::source_text(clock.at("source")),
+         state == "lost"
+             ? "See that the grandmaster or time server runs, and that the host's network reaches it."
+             : "On the host, restart that program, or correct cotime-host's setting time_source."});
+  }
+  // A plant that uses only the reference has nothing more to mend here.
+  if (clock.at("limit") == "none" && survey.value("/chrony/state"_json_pointer, "off") == "off")
+    return warn_of("utc", problems,
+                   "no bound of 1 us is asked for; the host's system clock is " + host_clock_text(clock));
   if (clock.at("limit") == "suspended") {
     problems.push_back(
         {fmt::format("the host's system clock has stepped or broken steering_limit_ppm = "

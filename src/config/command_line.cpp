@@ -29,7 +29,7 @@ Keys keys_of(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
     std::string key = option->get_single_name();
     if (key == "help" || key == "version" || key == "config" || key == "sleep-hook" || key == "check-vcpus" ||
-        key == "mark-guests" || key.starts_with("fault-"))
+        key == "mark-guests" || key == "source-deputy" || key.starts_with("fault-"))
       continue;
     std::ranges::replace(key, '-', '_');
     keys.emplace(key, option);

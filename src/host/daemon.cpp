@@ -139,6 +139,7 @@ void run_daemon(const Options& options) {
   announce(folder.port_table(), info);
   Responders responders(options, head_start.granted(), reference, folder.port_table(), faults);
   head_start.end();
+  keep_asking(SourceAddresses::of(options.time_source), responders.system_clock().source_answers());
 
   Orphans orphans(options.regions);
   orphans.follow(views_of(folder.port_table()), folder.refused());
@@ -147,7 +148,8 @@ void run_daemon(const Options& options) {
       .guests = [&] { return views_of(*responders.port_table()); },
       .monitored = [&] { return orphans.added_to(views_of(*responders.port_table())); },
       .report = [&] { return responders.report(); },
-      .translation = [&] { return responders.system_clock().translation(); }};
+      .translation = [&] { return responders.system_clock().translation(); },
+      .utc_dropouts = [&] { return responders.system_clock().utc_dropouts(); }};
   const auto services = start_services(context);
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");

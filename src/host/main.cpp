@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -7,6 +9,7 @@
 #include "host/metrics.h"
 #include "host/reference.h"
 #include "host/sleep_hook.h"
+#include "host/time_source.h"
 #include "platform/detached.h"
 #include "platform/program.h"
 #include "platform/scheduling.h"
@@ -39,6 +42,8 @@ void declare(CLI::App& app, Options& options) {
   app.add_option("--steering-limit-ppm", options.steering_limit_ppm,
                  "The most by which the reference is steered, or with raw the system clock")
       ->check(config::between(0, 100'000));
+  app.add_option("--time-source", options.time_source,
+                 "Whom to ask what the host follows: auto, off, ptp4l[:SOCKET] or chronyd[:PORT]");
   config::add_path(app, "--counter", options.counter, "A counter file to watch the reference against");
   app.add_option("--fault-module", options.fault_module, "For simulation: a module that injects faults");
   app.add_option("--fault-argument", options.fault_argument, "Passed to the fault module");
@@ -49,6 +54,7 @@ void declare(CLI::App& app, Options& options) {
 void check(const config::Origins& origins, const Options& options) {
   origins.check("regions", [&] { config::require_folder(options.regions); });
   origins.check("metrics", [&] { static_cast<void>(metrics_address(options.metrics)); });
+  origins.check("time_source", [&] { static_cast<void>(SourceAddresses::of(options.time_source)); });
   if (options.cpu >= 0) origins.check("cpu", [&] { platform::require_cpu(options.cpu); });
   if (!options.counter.empty()) origins.check("counter", [&] { config::require_file(options.counter); });
   origins.check("reference", [&] {
@@ -65,8 +71,11 @@ int run(int argc, const char* const* argv) {
   config::add_sleep_hook(app, sleep_hook);
   bool marks_guests = false;
   app.add_flag("--mark-guests", marks_guests, "For udev: say that the guests' TSCs may have moved, and exit");
+  bool is_deputy = false;
+  app.add_flag("--source-deputy", is_deputy, "For systemd: ask ptp4l for a daemon that may not");
   const auto origins = config::parse_settings(app, argc, argv);
   if (!origins) return kExitFine;
+  if (is_deputy) serve_as_deputy(SourceAddresses::of(options.time_source), STDIN_FILENO);
   if (!sleep_hook.empty() || marks_guests) {
     const int code = sleep_hook.empty()
                          ? mark_guests(options.regions)

@@ -27,6 +27,7 @@ class Collector {
     const std::vector<GuestView> views = context_->monitored();
     const DaemonReport daemon = context_->report();
     const auto translation = context_->translation();
+    const UtcDropouts utc_dropouts = context_->utc_dropouts();
     context_lock.unlock();
     std::vector<monitor::NamedRegion> regions;
     regions.reserve(views.size());
@@ -34,7 +35,8 @@ class Collector {
       regions.push_back({view.name, &view.region->as<transport::GuestRegion>()});
     return metric_families(
         options_, daemon, heartbeats_.conditions(regions),
-        translation ? std::optional{clock::standing_at(*translation, daemon.time)} : std::nullopt);
+        translation ? std::optional{clock::standing_at(*translation, daemon.time)} : std::nullopt,
+        utc_dropouts);
   }
 
   // Does not wait for a scrape that is under way.

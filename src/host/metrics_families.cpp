@@ -75,6 +75,29 @@ void add_daemon(Families& out, const Options& options, const DaemonReport& daemo
           std::popcount(shortfall_bits()));
 }
 
+void add_source(Families& out, const cotime_source& source) {
+  const nlohmann::json words = monitor::describe(source);
+  const bool following = source.state == COTIME_SOURCE_FOLLOWING;
+  constexpr double kNoValue = std::numeric_limits<double>::quiet_NaN();
+  out.add("cotime_host_source_state", "0 unknown, 1 following, 2 lost, 3 silent, 4 bad reply, 5 unreachable.",
+          source.state);
+  out.add("cotime_host_source_info", "The time daemon, and what it says that it follows.", 1,
+          {{"program", words.at("program")}, {"source", following ? words.at("id") : ""}});
+  out.add("cotime_host_source_class", "The grandmaster's clock class, or chronyd's stratum.",
+          following ? source.clock_class : kNoValue);
+  out.add("cotime_host_source_offset_seconds",
+          "How far the host was ahead, as the time daemon last measured.",
+          following ? value_of(Nanos{source.offset_ns}) : kNoValue);
+}
+
+void add_utc_dropouts(Families& out, const UtcDropouts& dropouts, HostTime now) {
+  const UtcDropout& last = dropouts.numbered(dropouts.count);
+  out.add("cotime_host_utc_dropouts_total", "Times that UTC and TAI left SYNCED for all guests.",
+          dropouts.count);
+  out.add("cotime_host_since_utc_dropout_seconds", "Since the end of the last of those.",
+          dropouts.count == 0 ? kUnbounded : std::max(now - last.began, last.length) - last.length);
+}
+
 void add_system_clock(Families& out, const cotime_standing& clock) {
   out.add("cotime_host_clock_synchronized", "1 if the host's time daemon says that it follows a source.",
           clock.synchronized);
@@ -175,10 +198,15 @@ void add_measurements(Families& out, const records::GuestReport& report) {
 
 std::vector<prometheus::MetricFamily> metric_families(const Options& options, const DaemonReport& daemon,
                                                       const std::vector<monitor::Condition>& guests,
-                                                      const std::optional<cotime_standing>& system_clock) {
+                                                      const std::optional<cotime_standing>& system_clock,
+                                                      const UtcDropouts& utc_dropouts) {
   Families out;
   add_daemon(out, options, daemon);
   if (system_clock) add_system_clock(out, *system_clock);
+  // No translation is published during an alarm, so the last one's source may be of any age.
+  const bool current = system_clock && daemon.reference == records::ReferenceState::kFine;
+  add_source(out, current ? system_clock->source : cotime_source{});
+  add_utc_dropouts(out, utc_dropouts, daemon.time);
   for (const monitor::Condition& condition : guests) {
     out.label_all({{"guest", condition.guest}});
     out.add("cotime_guest_status", "2 SYNCED, 1 HOLDOVER, 0 UNSYNCED, -1 stale, -2 garbled, -3 absent.",

@@ -14,6 +14,6 @@ namespace cotime::host {
 
 [[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(
     const Options& options, const DaemonReport& daemon, const std::vector<monitor::Condition>& guests,
-    const std::optional<cotime_standing>& system_clock = {});
+    const std::optional<cotime_standing>& system_clock = {}, const UtcDropouts& utc_dropouts = {});
 
 }  // namespace cotime::host

@@ -21,6 +21,7 @@ struct Options {
   int rescue_priority = 98;                                      // --rescue-priority
   std::string reference = "raw";                                 // --reference raw|monotonic|tai|/dev/ptpN
   double steering_limit_ppm = 0;                                 // --steering-limit-ppm
+  std::string time_source = "auto";                              // --time-source
   std::filesystem::path counter;                                 // --counter
   std::string fault_module;                                      // --fault-module
   std::string fault_argument;                                    // --fault-argument

@@ -11,6 +11,7 @@
 
 #include "base/time.h"
 #include "host/options.h"
+#include "host/utc_dropouts.h"
 #include "platform/mapping.h"
 #include "records/guest_report.h"
 #include "records/host_info.h"
@@ -43,6 +44,7 @@ struct ServiceContext {
   std::function<std::vector<GuestView>()> monitored;  // Those, and the ones whose regions were deleted.
   std::function<DaemonReport()> report;
   std::function<std::optional<records::Translation>()> translation;
+  std::function<UtcDropouts()> utc_dropouts = [] { return UtcDropouts{}; };
 };
 
 // It runs from its construction to its destruction.

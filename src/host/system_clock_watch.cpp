@@ -17,6 +17,19 @@ std::optional<double> limit_for(const Options& options) {
   return std::nullopt;
 }
 
+// What the last daemon left. A guest can write over its own copy, so the majority's stands.
+records::Translation left_in(const PortTable& port_table) {
+  records::Translation leader;
+  int lead = 0;
+  for (const Member& member : port_table.members) {
+    const auto copy = member.region().translations.last_published();
+    if (!copy) continue;
+    if (lead == 0) leader = *copy;
+    lead += copy->segment.until == leader.segment.until ? 1 : -1;
+  }
+  return leader;
+}
+
 }  // namespace
 
 SystemClockWatch::SystemClockWatch(const Options& options, const Reference& reference,
@@ -74,9 +87,31 @@ void SystemClockWatch::update(HostTime now, const PortTable& port_table) {
 void SystemClockWatch::publish(const PortTable& port_table) {
   records::Translation translation = model_.translation();
   translation.steering_limit_ppm = declared_ppm_;  // The model's is 0 against the kernel's steered clocks.
-  const auto snapshot = transport::Snapshot<records::Translation>::of(translation);
-  for (const Member& member : port_table.members)
-    member.region().translations.publish(snapshot, translation.segment);
+  const records::Segment& segment = translation.segment;
+
+  if (translation_.checksum() == 0) counter_.inherit(left_in(port_table));
+  if (counter_.add(translation, !port_table.members.empty())) utc_dropouts_.write(counter_.dropouts());
+  translation.utc_dropouts = counter_.dropouts().count;
+
+  if (const auto answer = source_answers_->read(); answer && answer->number != answer_.number) {
+    answer_ = *answer;
+    answer_.source.heard = segment.until;
+  }
+  translation.source = answer_.source;
+
+  using Snapshot = transport::Snapshot<records::Translation>;
+  const auto snapshot = Snapshot::of(translation);
+  for (const Member& member : port_table.members) {
+    transport::TranslationPage& page = member.region().translations;
+    // Until this daemon has an answer, each guest keeps the last one's.
+    if (const auto last = answer_.number == 0 ? page.last_published() : std::nullopt;
+        last && last->segment.timescale == segment.timescale) {
+      translation.source = last->source;
+      page.publish(Snapshot::of(translation), segment);
+    } else {
+      page.publish(snapshot, segment);
+    }
+  }
   translation_.store(snapshot);
 }
 
@@ -96,6 +131,14 @@ void SystemClockWatch::tend() {
     } else {
       spdlog::info("the system clock keeps steering_limit_ppm again");
     }
+  }
+  const UtcDropouts dropouts = utc_dropouts();
+  for (; logged_dropouts_ < dropouts.count; ++logged_dropouts_) {
+    if (dropouts.count - logged_dropouts_ > dropouts.recent.size()) continue;
+    const UtcDropout& dropout = dropouts.numbered(logged_dropouts_ + 1);
+    if (dropout.length == kUnbounded) break;
+    spdlog::warn("UTC and TAI were not SYNCED for {:.3f} s: {}", real(dropout.length) / 1e9,
+                 dropout.cause_name());
   }
   logged_ = *now;
 }

@@ -9,6 +9,8 @@
 #include "host/reference.h"
 #include "host/system_clock_model.h"
 #include "host/time_daemon.h"
+#include "host/time_source.h"
+#include "host/utc_dropouts.h"
 #include "platform/fault_points.h"
 #include "transport/checksummed.h"
 
@@ -30,6 +32,10 @@ class SystemClockWatch {
 
   // For any thread. Empty until the second look.
   [[nodiscard]] std::optional<records::Translation> translation() const { return translation_.read(); }
+  [[nodiscard]] UtcDropouts utc_dropouts() const { return utc_dropouts_.read().value_or(UtcDropouts{}); }
+
+  // What is written here is passed on to the guests.
+  [[nodiscard]] const std::shared_ptr<SourceAnswers>& source_answers() const { return source_answers_; }
 
  private:
   void update(HostTime now, const PortTable& port_table);
@@ -48,6 +54,11 @@ class SystemClockWatch {
   records::Translation logged_;
   TimeDaemon time_daemon_;
   Nanos asked_{};  // When tend() last began to ask the kernel.
+  std::shared_ptr<SourceAnswers> source_answers_ = std::make_shared<SourceAnswers>();
+  SourceAnswer answer_;
+  UtcDropoutCounter counter_;
+  transport::Checksummed<UtcDropouts> utc_dropouts_{};
+  std::uint64_t logged_dropouts_ = 0;
 };
 
 }  // namespace cotime::host

@@ -128,6 +128,9 @@ int cotime_host_standing(cotime_clock* clock, cotime_standing* standing) {
                      cotime::clock::names_timescale(now.epoch, translation->segment.timescale);
   *standing = cotime::clock::standing_at(*translation,
                                          dated ? cotime::host_time(now.time_ns) : translation->segment.until);
-  if (!dated || now.error_ns == COTIME_UNBOUNDED) standing->age_ns = COTIME_UNBOUNDED;
+  if (!dated || now.error_ns == COTIME_UNBOUNDED) {
+    standing->age_ns = COTIME_UNBOUNDED;
+    standing->source = {};
+  }
   return 0;
 }

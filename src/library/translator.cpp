@@ -145,12 +145,18 @@ std::optional<records::Translation> latest_of(const transport::TranslationPage& 
                                      [] { return std::optional<records::Translation>{}; });
 }
 
+cotime_source public_form(const records::TimeSource& source) {
+  return {static_cast<std::int16_t>(source.state), static_cast<std::int16_t>(source.program),
+          static_cast<std::int32_t>(source.clock_class), source.id, source.offset.count()};
+}
+
 cotime_standing standing_at(const records::Translation& translation, HostTime now) {
   const Segment& segment = translation.segment;
   const Calendar& calendar = segment.calendar;
   const bool leapt = has_leapt(calendar, even_time(segment, now));
   const auto tai_offset = calendar.tai_offset + (leapt ? calendar.leap : 0s);
   const bool pending = calendar.leap != 0s && !leapt;
+  const bool fresh = Int128{ns(now)} - ns(translation.source.heard) <= records::TimeSource::kLasts.count();
   return {.synchronized = translation.standing.synchronized != 0 ? 1 : 0,
           .tai_offset_s = knows_tai(calendar) ? static_cast<std::int32_t>(tai_offset.count()) : 0,
           .leap = pending ? static_cast<std::int32_t>(calendar.leap.count()) : 0,
@@ -162,7 +168,9 @@ cotime_standing standing_at(const records::Translation& translation, HostTime no
           .rate_ppm = segment.rate * 1e6,
           .steering_limit_ppm = translation.steering_limit_ppm,
           .steps = translation.steps,
-          .breaches = translation.breaches};
+          .breaches = translation.breaches,
+          .source = fresh ? public_form(translation.source) : cotime_source{},
+          .utc_dropouts = translation.utc_dropouts};
 }
 
 }  // namespace cotime::clock

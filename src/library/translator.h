@@ -127,6 +127,7 @@ class Translator {
 // Empty too if the region has been cut short beyond mending.
 [[nodiscard]] std::optional<records::Translation> latest_of(const transport::TranslationPage& page);
 
+[[nodiscard]] cotime_source public_form(const records::TimeSource& source);
 [[nodiscard]] cotime_standing standing_at(const records::Translation& translation, HostTime now);
 
 }  // namespace cotime::clock

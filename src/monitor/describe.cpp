@@ -1,5 +1,7 @@
 #include "monitor/describe.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <string>
 
@@ -146,6 +148,35 @@ json describe_daemon(bool serving, const std::optional<records::HostInfo>& host)
           {"shortfalls", shortfall_names(serving && host ? host->shortfalls : 0)}};
 }
 
+// The id is written as its own program writes it.
+json describe(const cotime_source& source) {
+  constexpr std::array<std::string_view, 6> kStates{"unknown", "following", "lost",
+                                                    "silent",  "bad_reply", "unreachable"};
+  constexpr std::array<std::string_view, 3> kPrograms{"none", "ptp4l", "chronyd"};
+  json words{{"state", name_in(kStates, source.state)}, {"program", name_in(kPrograms, source.program)}};
+  if (source.state != COTIME_SOURCE_FOLLOWING) return words;
+  words["id"] = source.program == COTIME_PROGRAM_PTP4L
+                    ? fmt::format("{:06x}.{:04x}.{:06x}", source.id >> 40, source.id >> 24 & 0xFFFF,
+                                  source.id & 0xFFFFFF)
+                    : fmt::format("{:08X}", source.id);
+  words["clock_class"] = source.clock_class;
+  words["offset_ns"] = source.offset_ns;
+  return words;
+}
+
+std::string source_text(const json& source) {
+  const std::string state = source.at("state");
+  const std::string program = source.at("program");
+  if (state == "lost") return program + " says that it follows no source";
+  if (state == "silent") return program + " does not answer";
+  if (state == "bad_reply") return program + " gives a bad reply";
+  if (state == "unreachable") return program + " does not run, or may not be asked";
+  if (state != "following") return "its source is unknown";
+  return fmt::format("{} says that it follows {} ({} {}, offset {} ns)", program, source.value("id", ""),
+                     program == "ptp4l" ? "class" : "stratum", source.at("clock_class").dump(),
+                     source.at("offset_ns").dump());
+}
+
 json describe(const cotime_standing& host_clock) {
   constexpr std::array<std::string_view, 3> kLimits{"none", "in_force", "suspended"};
   const auto finite = [](double value) { return std::isfinite(value) ? value : 0; };
@@ -160,6 +191,8 @@ json describe(const cotime_standing& host_clock) {
           {"rate_ppm", finite(host_clock.rate_ppm)},
           {"steps", host_clock.steps},
           {"breaches", host_clock.breaches},
+          {"utc_dropouts", host_clock.utc_dropouts},
+          {"source", describe(host_clock.source)},
           {"age_ns", host_clock.age_ns}};
 }
 

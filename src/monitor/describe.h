@@ -27,6 +27,8 @@ namespace cotime::monitor {
 [[nodiscard]] nlohmann::json describe_daemon(bool serving, const std::optional<records::HostInfo>& host);
 
 [[nodiscard]] nlohmann::json describe(const cotime_standing& host_clock);
+[[nodiscard]] nlohmann::json describe(const cotime_source& source);
+[[nodiscard]] std::string source_text(const nlohmann::json& source);
 
 [[nodiscard]] nlohmann::json describe(const ptp::DiscardCounts& discards);
 

@@ -65,6 +65,22 @@ struct Standing {
   Nanos estimated_error = kUnbounded;
 };
 
+// What the time daemon says when it is asked. cotime.h has the same values, and explains the fields.
+enum class SourceState : std::uint64_t { kUnknown, kFollowing, kLost, kSilent, kBadReply, kUnreachable };
+enum class SourceProgram : std::uint64_t { kNone, kPtp4l, kChronyd };
+
+struct TimeSource {
+  SourceState state = SourceState::kUnknown;
+  SourceProgram program = SourceProgram::kNone;
+  std::uint64_t id = 0;
+  std::uint64_t clock_class = 0;
+  Nanos offset{};
+  HostTime heard{};
+
+  // Then it is unknown. It outlasts a restart of the daemon, which may take 3 s.
+  static constexpr Nanos kLasts = std::chrono::seconds{4};
+};
+
 enum class SteeringLimit : std::uint64_t {
   kNone,
   kInForce,
@@ -80,7 +96,9 @@ struct Translation {
   std::uint64_t steps = 0;
   std::uint64_t breaches = 0;  // Of the steering limit, by less than a step that the kernel's limit shows.
   Standing standing;
-  std::array<std::uint64_t, 9> spare{};
+  TimeSource source;
+  std::uint64_t utc_dropouts = 0;
+  std::array<std::uint64_t, 2> spare{};
 };
 static_assert(sizeof(Translation) == 248);
 

@@ -24,8 +24,7 @@ class alignas(4096) TranslationPage {
   // `segment` is the snapshot's. The segment before it goes into the history.
   void publish(const Snapshot<records::Translation>& snapshot, const records::Segment& segment) {
     if (open_from_.load(std::memory_order_relaxed) != ns(segment.from)) {
-      // One try only, since a guest could keep latest() going.
-      if (const auto last = copies_[turn_.load(std::memory_order_relaxed) % 2].load().value()) {
+      if (const auto last = last_published()) {
         const std::uint64_t closed = closed_.load(std::memory_order_relaxed);
         past_[closed % kPastSegments].write(last->segment);
         closed_.store(closed + 1, std::memory_order_release);
@@ -56,6 +55,11 @@ class alignas(4096) TranslationPage {
       if (next == turn) return std::nullopt;
       turn = next;
     }
+  }
+
+  // For the daemon. One try only, since a guest could keep latest() going.
+  [[nodiscard]] std::optional<records::Translation> last_published() const {
+    return copies_[turn_.load(std::memory_order_relaxed) % 2].load().value();
   }
 
   // It changes with each publication.

@@ -1,6 +1,6 @@
 # libFuzzer needs clang, so the first test builds the fuzzers in a tree of their own. That tree comes back
 # to this file, and takes the first branch.
-set(fuzzers exchange mailboxes regions server)
+set(fuzzers exchange mailboxes regions server source)
 list(TRANSFORM fuzzers APPEND _fuzzer OUTPUT_VARIABLE targets)
 
 if(COTIME_SANITIZE MATCHES fuzzer)
@@ -13,6 +13,7 @@ if(COTIME_SANITIZE MATCHES fuzzer)
   target_link_libraries(mailboxes_fuzzer PRIVATE cotime_store)
   target_link_libraries(regions_fuzzer PRIVATE cotime_host cotime_regions)
   target_link_libraries(server_fuzzer PRIVATE cotime_host)
+  target_link_libraries(source_fuzzer PRIVATE cotime_host)
   return()
 endif()
 

@@ -7,6 +7,7 @@ target_include_directories(defective-translations PRIVATE ${PROJECT_SOURCE_DIR}/
 cotime_pytest(hosts live)
 cotime_pytest(cycles "live;long")
 cotime_pytest(standing live)
+cotime_pytest(source "live;long")
 cotime_pytest(simulated live)
 cotime_pytest(cancelled_leap long)
 cotime_pytest(virtual model PROCESSORS 1)

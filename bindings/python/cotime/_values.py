@@ -45,6 +45,21 @@ class Limit(enum.IntEnum):
     SUSPENDED = 2
 
 
+class SourceState(enum.IntEnum):
+    UNKNOWN = 0
+    FOLLOWING = 1
+    LOST = 2
+    SILENT = 3
+    BAD_REPLY = 4
+    UNREACHABLE = 5
+
+
+class Program(enum.IntEnum):
+    NONE = 0
+    PTP4L = 1
+    CHRONYD = 2
+
+
 class Reading(NamedTuple):
     time_ns: int
     error_ns: int
@@ -71,7 +86,15 @@ class Notice(NamedTuple):
     synced_until_ns: int
 
 
-class Standing(NamedTuple):
+class Source(NamedTuple):
+    state: SourceState
+    program: Program
+    clock_class: int
+    id: int
+    offset_ns: int
+
+
+class _StandingTuple(NamedTuple):
     synchronized: bool
     tai_offset_s: int
     leap: int
@@ -84,3 +107,10 @@ class Standing(NamedTuple):
     steering_limit_ppm: float
     steps: int
     breaches: int
+
+
+class Standing(_StandingTuple):
+    """These two are reached by name alone, so that the tuple keeps its length."""
+
+    source: Source = Source(SourceState.UNKNOWN, Program.NONE, 0, 0, 0)
+    utc_dropouts: int = 0

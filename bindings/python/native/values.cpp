@@ -17,6 +17,9 @@ struct Classes {
   PyObject* outcome;
   PyObject* reason;
   PyObject* limit;
+  PyObject* source;
+  PyObject* source_state;
+  PyObject* program;
   std::array<PyObject*, COTIME_SYNCED + 1> statuses;
   std::array<PyObject*, COTIME_UNTRUSTED + 1> outcomes;
 };
@@ -88,7 +91,8 @@ bool import_values() {
   if (!module || !find(classes.reading, "Reading") || !find(classes.wake, "Wake") ||
       !find(classes.tick, "Tick") || !find(classes.notice, "Notice") || !find(classes.standing, "Standing") ||
       !find(classes.status, "Status") || !find(classes.outcome, "Outcome") ||
-      !find(classes.reason, "Reason") || !find(classes.limit, "Limit"))
+      !find(classes.reason, "Reason") || !find(classes.limit, "Limit") || !find(classes.source, "Source") ||
+      !find(classes.source_state, "SourceState") || !find(classes.program, "Program"))
     return false;
   return list_members(classes.status, classes.statuses) && list_members(classes.outcome, classes.outcomes);
 }
@@ -98,11 +102,21 @@ PyObject* to_python(const cotime_reading& reading) {
 }
 
 PyObject* to_python(const cotime_standing& standing) {
-  return PyObject_CallFunction(classes.standing, "NiiNllllddkk", PyBool_FromLong(standing.synchronized),
-                               standing.tai_offset_s, standing.leap, member(classes.limit, standing.limit),
-                               standing.leap_at_ns, standing.max_error_ns, standing.estimated_error_ns,
-                               standing.age_ns, standing.rate_ppm, standing.steering_limit_ppm,
-                               standing.steps, standing.breaches);
+  const cotime_source& stated = standing.source;
+  const Owned by_name = own(
+      Py_BuildValue("{sNsk}", "source",
+                    PyObject_CallFunction(classes.source, "NNikl", member(classes.source_state, stated.state),
+                                          member(classes.program, stated.program), stated.clock_class,
+                                          stated.id, stated.offset_ns),
+                    "utc_dropouts", standing.utc_dropouts));
+  if (!by_name) return nullptr;
+  Owned tuple = own(PyObject_CallFunction(
+      classes.standing, "NiiNllllddkk", PyBool_FromLong(standing.synchronized), standing.tai_offset_s,
+      standing.leap, member(classes.limit, standing.limit), standing.leap_at_ns, standing.max_error_ns,
+      standing.estimated_error_ns, standing.age_ns, standing.rate_ppm, standing.steering_limit_ppm,
+      standing.steps, standing.breaches));
+  return tuple && PyObject_SetAttrString(tuple.get(), "__dict__", by_name.get()) == 0 ? tuple.release()
+                                                                                      : nullptr;
 }
 
 Verdict::Verdict(PyObject* blank)

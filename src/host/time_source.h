@@ -1,0 +1,37 @@
+// Asks the host's time daemon what it follows. All of it is that program's word, and none of it is proved.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "records/translation.h"
+#include "transport/checksummed.h"
+
+namespace cotime::host {
+
+// Where to ask. With both programs, it is whichever is there.
+struct SourceAddresses {
+  std::string ptp4l;
+  std::uint16_t chronyd_port = 0;
+  // Whoever may write to ptp4l's socket may also change its settings. So the packaged daemon may not, and a
+  // deputy at this socket asks for it.
+  std::string deputy;
+
+  // Of the setting time_source. Throws BadInput.
+  [[nodiscard]] static SourceAddresses of(const std::string& setting);
+};
+
+struct SourceAnswer {
+  records::TimeSource source;
+  std::uint64_t number = 0;  // From 1.
+};
+using SourceAnswers = transport::Checksummed<SourceAnswer>;
+
+// Starts a thread, unless there is nobody to ask. Nothing joins it, so a hung peer cannot hold up a stop.
+void keep_asking(const SourceAddresses& addresses, const std::shared_ptr<SourceAnswers>& answers);
+
+// Answers each datagram on `socket` with what ptp4l says. It reads nothing of their content.
+[[noreturn]] void serve_as_deputy(SourceAddresses addresses, int socket);
+
+}  // namespace cotime::host

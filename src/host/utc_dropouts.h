@@ -1,0 +1,55 @@
+// Counts the stretches in which a reading that is SYNCED does not translate as SYNCED, by the host's doing.
+// They are the same for all its guests. No I/O and no clock.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "records/translation.h"
+
+namespace cotime::host {
+
+enum class UtcCause : std::uint64_t { kDaemonDown, kDaemonStalled, kClockBroke, kReference, kBound };
+constexpr std::array<std::string_view, 5> kUtcCauseNames{"utc_daemon_down", "utc_daemon_stalled",
+                                                         "utc_clock_broke", "utc_reference", "utc_bound"};
+
+struct UtcDropout {
+  UtcCause cause{};
+  HostTime began{};
+  Nanos began_utc{};
+  Nanos length = kUnbounded;  // Until it has ended.
+
+  [[nodiscard]] std::string_view cause_name() const {
+    return kUtcCauseNames.at(static_cast<std::size_t>(cause));
+  }
+};
+
+// Since the daemon's start, with the outage before it.
+struct UtcDropouts {
+  std::uint64_t count = 0;
+  std::array<UtcDropout, 8> recent{};
+
+  [[nodiscard]] const UtcDropout& numbered(std::uint64_t number) const {
+    return recent[number % recent.size()];
+  }
+};
+
+class UtcDropoutCounter {
+ public:
+  // Takes the last translation of the daemon before.
+  void inherit(const records::Translation& translation);
+
+  // Takes each translation that is published. True if there is news.
+  [[nodiscard]] bool add(const records::Translation& translation, bool has_guests);
+
+  [[nodiscard]] const UtcDropouts& dropouts() const { return dropouts_; }
+
+ private:
+  UtcDropouts dropouts_;
+  std::optional<records::Translation> synced_;  // The last one, if it was SYNCED.
+  bool inherited_ = false;
+};
+
+}  // namespace cotime::host
