@@ -50,6 +50,9 @@ class Server {
   // Listens afresh if the socket has been deleted or replaced, and says so. Only while owning the clock page.
   bool mend();
 
+  // Readable while an owner's call waits to be accepted. mend() may change it.
+  [[nodiscard]] int owners_calls() const;
+
  private:
   class State;
   std::array<std::unique_ptr<State>, 2> sockets_;

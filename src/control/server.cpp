@@ -113,6 +113,8 @@ class Server::State {
 
   [[nodiscard]] bool in_place() const { return listener_ && listener_->in_place(); }
 
+  [[nodiscard]] int calls() const { return listener_ ? listener_->descriptor() : -1; }
+
   void open() {
     platform::create_folders(path_.parent_path());
     // The kernel's queue is short, so that a flood is soon got through.
@@ -221,6 +223,8 @@ Server::Server(const fs::path& clock, Commands& commands)
                std::make_unique<State>(socket_path(clock), 0666, commands)} {}
 
 Server::~Server() = default;
+
+int Server::owners_calls() const { return sockets_.front()->calls(); }
 
 bool Server::mend() {
   bool mended = false;

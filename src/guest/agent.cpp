@@ -139,12 +139,14 @@ class Agent {
         services_(start_services(context_)),
         control_(options_.clock, commands_) {}
 
-  void run(const platform::StopSignal& stop, Pulse& pulse) {
+  void run(const platform::StopSignal& stop, Pulse& pulse, const Rescuer& rescuer) {
+    rescuer.log_limit();
     spdlog::info("publishing the clock at {}", options_.clock.string());
     platform::notify_supervisor("READY=1");
     for (std::uint64_t rounds = 0;;) {
       const Nanos rest = period();
       pulse.beat(rest);
+      rescuer.listen_for(control_.owners_calls());
       if (stop.wait(rest, loop_.doorbell().descriptor())) break;
       loop_.doorbell().silence();
       mend_files();
@@ -265,10 +267,10 @@ void run_agent(Options options, Pulses& pulses) {
   platform::survive_lost_pages();
   platform::require_stable_counter();
   if (options.identity.empty()) options.identity = platform::machine_id();
-  const Rescuer rescuer(pulses, options.rescue_priority);
+  Rescuer rescuer(pulses, options.rescue_priority);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
   const auto agent = despite_lost_files([&] { return std::make_unique<Agent>(options, faults, pulses); });
-  agent->run(stop, pulses.main);
+  agent->run(stop, pulses.main, rescuer);
 }
 
 }  // namespace cotime::guest

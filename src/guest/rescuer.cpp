@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -34,6 +35,13 @@ constexpr Nanos kWaitForAGap = std::chrono::milliseconds{10};
 // it little, and hold up a controller for a whole round.
 constexpr Nanos kLeastProgress{50'000};
 
+// A command may need milliseconds. It gets them in slices that hold a controller up for less than a round
+// does.
+constexpr Nanos kSlice = std::chrono::microseconds{100};
+constexpr Nanos kBetweenSlices = 20 * kSlice;
+constexpr Nanos kLongestPause = 10 * kTurn;  // Of a command that waits for a disk or for the daemon.
+constexpr Nanos kLongestCommand = std::chrono::seconds{5};
+
 // This is pthread_getcpuclockid(), for a thread's id.
 Nanos cpu_time_of(const Pulse& pulse) {
   constexpr unsigned kOfOneThread = 6;
@@ -41,11 +49,6 @@ Nanos cpu_time_of(const Pulse& pulse) {
   const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(pulse.thread()) << 3 | kOfOneThread);
   static_cast<void>(::clock_gettime(clock, &used));  // A thread that has ended gets no loan either.
   return std::chrono::seconds{used.tv_sec} + Nanos{used.tv_nsec};
-}
-
-Pulse::Time rescue_time(const Pulse& pulse) {
-  const Pulse::Time due = pulse.due();
-  return due == Pulse::Time::max() ? due : due + std::max(pulse.slack(), kTurn);
 }
 
 // Threads that have been lent a priority, for as long as this lives.
@@ -65,13 +68,15 @@ class Loans {
       boosted_.push_back(boosted);
   }
 
-  void lend_to_all(int folder) {
+  void lend_to_all(int folder, pid_t except = 0) {
     alignas(dirent64) std::array<char, 4096> names{};
     ::lseek(folder, 0, SEEK_SET);
     const ssize_t size = ::getdents64(folder, names.data(), names.size());
     for (ssize_t at = 0; at < size;) {
       const auto* const entry = reinterpret_cast<const dirent64*>(names.data() + at);
-      lend(static_cast<pid_t>(std::strtol(static_cast<const char*>(entry->d_name), nullptr, 10)));
+      const auto thread =
+          static_cast<pid_t>(std::strtol(static_cast<const char*>(entry->d_name), nullptr, 10));
+      if (thread > 0 && thread != except) lend(thread);
       at += entry->d_reclen;
     }
   }
@@ -97,13 +102,7 @@ class Loans {
 }  // namespace
 
 Rescuer::Rescuer(const Pulses& pulses, int priority)
-    : pulses_(pulses), priority_(platform::granted_priority(priority)) {
-  if (priority_ < priority) {
-    spdlog::info(
-        "may use real-time priorities only up to {} (RLIMIT_RTPRIO), so a task that never yields can "
-        "starve this agent",
-        priority_);
-  }
+    : pulses_(pulses), wanted_(priority), priority_(platform::granted_priority(priority)) {
   if (priority_ == 0) return;
   // A thread that stops being real-time gets the timer slack that its creator had.
   ::prctl(PR_SET_TIMERSLACK, 1UL);
@@ -112,6 +111,7 @@ Rescuer::Rescuer(const Pulses& pulses, int priority)
   wake.sa_flags = SA_RESTART;
   ::sigaction(kWakeSignal, &wake, nullptr);
   threads_ = platform::Descriptor{::open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  calls_ = platform::Descriptor{::epoll_create1(EPOLL_CLOEXEC)};
   thread_ = std::jthread([this] { run(); });
   const sched_param own{priority_};
   ::pthread_setschedparam(thread_.native_handle(), SCHED_FIFO, &own);
@@ -119,10 +119,24 @@ Rescuer::Rescuer(const Pulses& pulses, int priority)
 
 Rescuer::~Rescuer() { stop_.ring(); }
 
+void Rescuer::log_limit() const {
+  if (priority_ < wanted_) {
+    spdlog::info(
+        "may use real-time priorities only up to {} (RLIMIT_RTPRIO), so a task that never yields can "
+        "starve this agent",
+        priority_);
+  }
+}
+
+void Rescuer::listen_for(int calls) const {
+  epoll_event wanted{.events = EPOLLIN};
+  if (priority_ > 0) ::epoll_ctl(calls_.get(), EPOLL_CTL_ADD, calls, &wanted);
+}
+
 void Rescuer::run() {
   ::prctl(PR_SET_NAME, "cotime-rescuer");
   // A thread that got nowhere in its turn may be waiting for a lock that another starved thread holds.
-  for (bool stuck = false; rest(std::max<Nanos>(next_look() - Steady::now(), kTurn));) {
+  for (bool stuck = false; rest(kTurn, next_look());) {
     stuck = rescue(stuck);
     std::ranges::transform(pulses_.both(), cpu_times_.begin(),
                            [](const Pulse* pulse) { return cpu_time_of(*pulse); });
@@ -139,6 +153,7 @@ bool Rescuer::rescue(bool with_all_threads) {
        {std::pair{1, kWaitForAGap}, std::pair{std::max(priority_ - 1, 1), kTurn}}) {
     const auto threads = starved(began);
     if (threads.empty()) break;
+    if (lent && command_) command_->starved = true;
     lent = true;
     Loans loans(priority);
     for (const pid_t thread : threads) {
@@ -148,8 +163,9 @@ bool Rescuer::rescue(bool with_all_threads) {
     if (with_all_threads) loans.lend_to_all(threads_.get());
     if (!rest(time)) return false;
   }
-  return lent && std::ranges::any_of(pulses_.both(),
-                                     [began](const Pulse* pulse) { return rescue_time(*pulse) <= began; });
+  return lent && std::ranges::any_of(pulses_.both(), [this, began](const Pulse* pulse) {
+           return rescue_time(*pulse) <= began;
+         });
 }
 
 Rescuer::Threads Rescuer::starved(Pulse::Time now) const {
@@ -162,6 +178,12 @@ Rescuer::Threads Rescuer::starved(Pulse::Time now) const {
   return threads;
 }
 
+// A command may be waiting for a round.
+Pulse::Time Rescuer::rescue_time(const Pulse& pulse) const {
+  const Pulse::Time due = pulse.due();
+  return due == Pulse::Time::max() ? due : due + std::max(command_ ? kTurn : pulse.slack(), kTurn);
+}
+
 // A thread that has not begun may do so at any moment.
 Pulse::Time Rescuer::next_look() const {
   const Pulse::Time timing = rescue_time(pulses_.timing);
@@ -169,11 +191,43 @@ Pulse::Time Rescuer::next_look() const {
   return std::max(timing, main) == Pulse::Time::max() ? Steady::now() : std::min(timing, main);
 }
 
-// False once it is time to stop.
-bool Rescuer::rest(Nanos time) const {
-  pollfd stop{.fd = stop_.descriptor(), .events = POLLIN};
-  const timespec timeout = to_timespec(time);
-  return ::ppoll(&stop, 1, &timeout, nullptr) <= 0;
+// Requires that `command_` is empty or due.
+void Rescuer::attend_to_command(Pulse::Time now) {
+  pollfd calls{.fd = calls_.get(), .events = POLLIN};
+  const bool call_waits = ::poll(&calls, 1, 0) > 0;
+  const Nanos timing = cpu_time_of(pulses_.timing);
+  const Nanos used = read_clock(CLOCK_PROCESS_CPUTIME_ID) - read_clock(CLOCK_THREAD_CPUTIME_ID) - timing;
+  if (!command_) {
+    command_ = {.began = now, .progressed = now, .cpu_time = used};
+  } else if (used - command_->cpu_time > kLeastProgress) {
+    command_->progressed = now;
+    command_->cpu_time = used;
+  } else if (call_waits) {
+    command_->starved = true;
+  }
+  if (now > std::min(command_->progressed + kLongestPause, command_->began + kLongestCommand))
+    return command_.reset();
+  if (command_->starved) {
+    Loans loans(std::max(priority_ - 1, 1));
+    loans.lend_to_all(threads_.get(), pulses_.timing.thread());  // A round in slices would be of no use.
+    platform::sleep_for(kSlice);
+  }
+  command_->due = Steady::now() + (command_->starved ? kBetweenSlices : kTurn);
+}
+
+// For `time`, and on until `idle_until` unless a command comes. False once it is time to stop.
+bool Rescuer::rest(Nanos time, Pulse::Time idle_until) {
+  for (const Pulse::Time soonest = Steady::now() + time;;) {
+    const Pulse::Time until = command_ ? std::min(soonest, command_->due) : std::max(soonest, idle_until);
+    std::array news{pollfd{.fd = stop_.descriptor(), .events = POLLIN},
+                    pollfd{.fd = command_ ? -1 : calls_.get(), .events = POLLIN}};
+    const timespec timeout = to_timespec(std::max<Nanos>(until - Steady::now(), {}));
+    ::ppoll(news.data(), news.size(), &timeout, nullptr);
+    if (news[0].revents != 0) return false;
+    const Pulse::Time now = Steady::now();
+    if (command_ ? now >= command_->due : news[1].revents != 0) attend_to_command(now);
+    if (now >= soonest) return true;
+  }
 }
 
 }  // namespace cotime::guest

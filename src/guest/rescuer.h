@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <optional>
 #include <thread>
 
 #include "guest/pulse.h"
@@ -35,19 +36,39 @@ class Rescuer {
   Rescuer& operator=(const Rescuer&) = delete;
   ~Rescuer();
 
+  void log_limit() const;  // If it has less priority than was asked for.
+
+  // After a call at this socket, the other threads get short turns if they are starved.
+  // So only those may reach it who may interrupt a controller.
+  void listen_for(int calls) const;
+
  private:
   using Threads = boost::container::static_vector<pid_t, 2>;
+
+  // It is taken to be under way from a call until the threads that might be serving it fall idle.
+  struct Command {
+    Pulse::Time began;
+    Pulse::Time progressed;
+    Nanos cpu_time{};  // Of those threads, by then.
+    Pulse::Time due;   // The next look or slice.
+    bool starved = false;
+  };
 
   void run();
   [[nodiscard]] bool rescue(bool with_all_threads);
   [[nodiscard]] Threads starved(Pulse::Time now) const;
+  [[nodiscard]] Pulse::Time rescue_time(const Pulse& pulse) const;
   [[nodiscard]] Pulse::Time next_look() const;
-  [[nodiscard]] bool rest(Nanos time) const;
+  void attend_to_command(Pulse::Time now);
+  [[nodiscard]] bool rest(Nanos time, Pulse::Time idle_until = {});
 
   const Pulses& pulses_;
+  int wanted_;
   int priority_;
   std::array<Nanos, 2> cpu_times_{};  // Of the two threads, at the last look.
   platform::Descriptor threads_;      // The folder that lists them.
+  platform::Descriptor calls_;        // Readable while one waits.
+  std::optional<Command> command_;
   platform::Doorbell stop_;
   std::jthread thread_;
 };

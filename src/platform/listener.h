@@ -35,6 +35,8 @@ class Listener {
   // Empty if nobody is calling.
   [[nodiscard]] std::optional<Caller> accept() const;
 
+  [[nodiscard]] int descriptor() const { return socket_.get(); }  // Readable while somebody is calling.
+
   // False if the socket has been deleted or replaced.
   [[nodiscard]] bool in_place() const;
 

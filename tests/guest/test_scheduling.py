@@ -10,7 +10,6 @@ import time
 import urllib.request
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import PREFIX, of_each_thread, responders_of, wait_for
 from stolen_time import require_quiet_machine, stolen_seconds, unless_time_was_stolen
 
@@ -184,7 +183,6 @@ def test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_gu
 
 
 @needs_real_time
-@known_bug("starved-agent-answers-no-command")
 def test_an_agent_under_a_task_that_never_yields_answers_as_promptly_as_it_is_rescued(plant):
     plant.start_daemon(**on(CORES[:1]))
     plant.boot("press", **on(CORES[-1:]))
@@ -192,13 +190,14 @@ def test_an_agent_under_a_task_that_never_yields_answers_as_promptly_as_it_is_re
     try:
         fill(plant, CORES[-1])
         # One command may come just before the throttle's turn. Not all can, for two of its periods.
+        stolen = stolen_seconds(CORES)
         ends = [time.monotonic()]
         while ends[-1] < ends[0] + 2:
             subprocess.run([PREFIX / "bin/cotime", "status", "--clock", plant.clock("press")], check=False)
             ends.append(time.monotonic())
         slowest = max(end - began for began, end in itertools.pairwise(ends))
         print(f"the slowest took {slowest:.2f} s")
-        with the_bug():
+        with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
             assert slowest < 0.4
     finally:
         os.sched_setaffinity(0, CORES)
