@@ -32,6 +32,11 @@ constexpr const char* kDraftSuffix = ".next";
 constexpr const char* kDraftCeilingSuffix = ".ceiling.next";
 constexpr const char* kTokenSuffix = ".consent";
 
+// The same file as beside() names, by one system call in place of a dozen.
+fs::path next_to(fs::path page, const char* suffix) {
+  return fs::is_symlink(page) ? beside(page, suffix) : page += suffix;
+}
+
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
 Descriptor lock_page(const fs::path& page) {
   platform::create_folders(page.parent_path());
@@ -119,7 +124,7 @@ PageOwner::Found PageOwner::find() {
   Files& files = *found.files;
   const PageHeader& header = files.notes.header;
   header_.tick_scale = header.tick_scale;
-  const fs::path ceiling = folder.plain_file(beside(path_, kCeilingSuffix));
+  const fs::path ceiling = folder.plain_file(next_to(path_, kCeilingSuffix));
   found.has_ceiling = facts_of(ceiling).st_size == sizeof(CeilingFile) &&
                       files.attach_ceiling(ceiling.c_str(), Access::kWrite) == 0;
   const struct stat region = facts_of(opened_[kRegion]);
@@ -131,7 +136,7 @@ PageOwner::Found PageOwner::find() {
 }
 
 void PageOwner::resume(Files& files) {
-  open_ceiling(HeldFolder{path_.parent_path()}.plain_file(beside(path_, kCeilingSuffix)));
+  open_ceiling(HeldFolder{path_.parent_path()}.plain_file(next_to(path_, kCeilingSuffix)));
   named_ = files.notes.page_file;
   take_descriptors();
   lend();
@@ -142,9 +147,9 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   std::optional<Reach> reach = end_earlier_page(open_in(folder, path_), header_);
   took_over_ = took_over_ || reach;
   for (const char* const suffix : kEarlierCopySuffixes) {
-    if (!reach) reach = reach_of_earlier_copy(open_in(folder, beside(path_, suffix)), label());
+    if (!reach) reach = reach_of_earlier_copy(open_in(folder, next_to(path_, suffix)), label());
   }
-  const fs::path path = beside(path_, kCeilingSuffix);
+  const fs::path path = next_to(path_, kCeilingSuffix);
   Descriptor file = open_in(folder, path);
   if (file.get() < 0 || facts_of(file).st_size != sizeof(CeilingFile)) return reach;
   const platform::Mapping mapping(file, path, Access::kWrite, sizeof(CeilingFile));
@@ -162,14 +167,14 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
 }
 
 std::uint64_t PageOwner::token() const {
-  const struct stat facts = facts_of(beside(path_, kTokenSuffix));
+  const struct stat facts = facts_of(next_to(path_, kTokenSuffix));
   return facts.st_ino +
          static_cast<std::uint64_t>(facts.st_ctim.tv_sec * 1'000'000'000 + facts.st_ctim.tv_nsec);
 }
 
 std::uint64_t PageOwner::keep_token(bool wanted) const try {
   const HeldFolder folder{path_.parent_path()};
-  const fs::path file = folder.entry(beside(path_, kTokenSuffix));
+  const fs::path file = folder.entry(next_to(path_, kTokenSuffix));
   if (!wanted) return ::unlink(file.c_str()), 0;
   const Descriptor made{::open(file.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
   return token();
@@ -205,7 +210,7 @@ MappedFiles PageOwner::draft() {
   open_markers();
   HeldFolder folder{path_.parent_path()};
   const fs::path page = fs::path{path_} += kDraftSuffix;
-  const fs::path ceiling = beside(path_, kDraftCeilingSuffix);
+  const fs::path ceiling = next_to(path_, kDraftCeilingSuffix);
   fs::remove(folder.entry(page));
   fs::remove(folder.entry(ceiling));
   platform::create_whole(folder.entry(ceiling), {}, sizeof(CeilingFile), 0644);
@@ -235,11 +240,12 @@ void PageOwner::install(const Files& files) {
   take_descriptors();
   if (!lender_) lend();
   const HeldFolder folder{path_.parent_path()};
-  const auto ceiling = folder.entry(beside(path_, kCeilingSuffix));
+  const auto ceiling = folder.entry(next_to(path_, kCeilingSuffix));
   if (!is_same_file(facts_of(ceiling), files.notes.ceiling_file))
-    fs::rename(folder.entry(beside(path_, kDraftCeilingSuffix)), ceiling);
+    fs::rename(folder.entry(next_to(path_, kDraftCeilingSuffix)), ceiling);
   // Or they would hold the clock up again at a later loss, though a consent had set it back.
-  for (const char* const suffix : kEarlierCopySuffixes) ::unlink(folder.entry(beside(path_, suffix)).c_str());
+  for (const char* const suffix : kEarlierCopySuffixes)
+    ::unlink(folder.entry(next_to(path_, suffix)).c_str());
   fs::rename(folder.entry(fs::path{path_} += kDraftSuffix), folder.entry(path_));
   named_ = files.notes.page_file;
 }
@@ -267,7 +273,7 @@ bool PageOwner::moves_to(const Files& files, const fs::path& region) {
 bool PageOwner::has(const Files& files) const {
   const bool drafted = !installed(files);
   const struct stat page = facts_of(drafted ? fs::path{path_} += kDraftSuffix : path_);
-  const struct stat ceiling = facts_of(beside(path_, drafted ? kDraftCeilingSuffix : kCeilingSuffix));
+  const struct stat ceiling = facts_of(next_to(path_, drafted ? kDraftCeilingSuffix : kCeilingSuffix));
   return is_same_file(page, files.notes.page_file) && page.st_size == sizeof(Page) &&
          files.page.header == files.notes.header && is_same_file(ceiling, files.notes.ceiling_file) &&
          ceiling.st_size == sizeof(CeilingFile) && Cover{files.ceiling_file.word}.present();
@@ -287,7 +293,7 @@ void PageOwner::claim(const Files& files, bool is_set) {
 }
 
 bool PageOwner::mend() {
-  const bool unlocked = !is_same_file(facts_of(lock_), facts_of(beside(path_, ".lock")));
+  const bool unlocked = !is_same_file(facts_of(lock_), facts_of(next_to(path_, ".lock")));
   if (unlocked) lock_ = lock_page(path_);
   const bool unreachable = lender_ && lender_->lost();
   if (named_.st_ino != 0 && (unreachable || !lender_)) lend();
