@@ -1,4 +1,4 @@
-# Beside a controller that never yields, the agent saves nothing and answers no command
+# Beside a controller that never yields, the agent saves nothing and answers only its owner
 
 Found in the review of the design of 0.4.0 (design-review.md).
 
@@ -10,11 +10,24 @@ On a core that a real-time task fills, `cotime status` waits for the kernel's th
 
 The rescuer lends a priority to the timing thread and the main thread, and to the rest only when those two are stuck.
 
-## Open
+## Mended for the owner's commands
 
 Tried: lend to every thread in every rescue. Beside a loop at priority 10, the slowest `cotime status` in 3 s took 0.63, 0.96 and 0.95 s, against 0.97, 0.96 and 0.94 s before.
 By reading, that is because each command gets a new thread, which inherits no loan, and because a rescue comes only when a round is late, which may take a second.
 
-Untried: give the disk threads and the owners' listener a pulse each, so that the rescuer sees when they are overdue. That puts SQLite's work above the controller. The restart is out of the agent's reach, since systemd itself is starved.
+So the rescuer now sleeps on the owners' socket too. After a call it watches the CPU time of the other threads. If the call is not accepted for 40 ms, or a round has to be lifted above the controller,
+it lends all of them its priority for 0.1 ms in every 2 ms, until they have been idle for 0.4 s. Slices reach a new thread, and do not put milliseconds of SQLite above the controller.
 
-The test is marked `starved-agent-answers-no-command` in tests/guest/test_scheduling.py. It used to send one command, which could come just before the throttle's turn and pass. It now sends them for 2 s, and the slowest took 0.94 or 0.95 s in six runs of six.
+| the slowest `cotime status` in 2 s | s |
+|---|---|
+| before | 0.94 to 0.95, in six runs |
+| slices alone | 0.34, 0.41, 0.50, 0.50, 0.51, 0.53 |
+| and no slack for rounds meanwhile, since `status` waits to see one | 0.13, 0.13, 0.13, 0.14, 0.15, 0.17 |
+
+## Open
+
+Calls at everybody's socket get no slices, since any user could then interrupt the controller 500 times a second. Nor do automatic saves and the event log.
+Slices alone would not mend saves: the first `cotime calibration save` took 0.89 s with them and 1.13 s without, in one run each. We think that a flush needs the kernel's own threads on that core, but did not trace it.
+The restart is out of the agent's reach, since systemd itself is starved.
+
+The test is marked `starved-agent-answers-no-command` in tests/guest/test_scheduling.py. It calls for 2 s, since one call could come just before the throttle's turn and pass.

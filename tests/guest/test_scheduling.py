@@ -10,6 +10,7 @@ import time
 import urllib.request
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import PREFIX, of_each_thread, responders_of, wait_for
 from stolen_time import require_quiet_machine, stolen_seconds, unless_time_was_stolen
 
@@ -182,22 +183,42 @@ def test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_gu
         os.sched_setaffinity(0, CORES)
 
 
-@needs_real_time
-def test_an_agent_under_a_task_that_never_yields_answers_as_promptly_as_it_is_rescued(plant):
+def slowest_under_a_task_that_never_yields(plant, command):
     plant.start_daemon(**on(CORES[:1]))
     plant.boot("press", **on(CORES[-1:]))
     os.sched_setaffinity(0, CORES[:1])
     try:
         fill(plant, CORES[-1])
         # One command may come just before the throttle's turn. Not all can, for two of its periods.
-        stolen = stolen_seconds(CORES)
         ends = [time.monotonic()]
         while ends[-1] < ends[0] + 2:
-            subprocess.run([PREFIX / "bin/cotime", "status", "--clock", plant.clock("press")], check=False)
+            command()
             ends.append(time.monotonic())
-        slowest = max(end - began for began, end in itertools.pairwise(ends))
-        print(f"the slowest took {slowest:.2f} s")
-        with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
-            assert slowest < 0.4
     finally:
         os.sched_setaffinity(0, CORES)
+    slowest = max(end - began for began, end in itertools.pairwise(ends))
+    print(f"the slowest took {slowest:.2f} s")
+    return slowest
+
+
+@needs_real_time
+def test_an_agent_under_a_task_that_never_yields_answers_as_promptly_as_it_is_rescued(plant):
+    stolen = stolen_seconds(CORES)
+    slowest = slowest_under_a_task_that_never_yields(
+        plant, lambda: subprocess.call([PREFIX / "bin/cotime", "status", "--clock", plant.clock("press")]))
+    with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
+        assert slowest < 0.4
+
+
+@needs_real_time
+@known_bug("starved-agent-answers-no-command")
+def test_an_agent_under_a_task_that_never_yields_answers_at_everybodys_socket_too(plant):
+    def call():
+        with socket.socket(socket.AF_UNIX) as client:
+            client.connect(f"{plant.clock('press')}.sock")
+            client.sendall(b'{"command": "name"}\n')
+            assert b"press" in client.makefile("rb").readline()
+
+    slowest = slowest_under_a_task_that_never_yields(plant, call)
+    with the_bug():
+        assert slowest < 0.4
