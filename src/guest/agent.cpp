@@ -15,7 +15,6 @@
 #include "guest/failure_note.h"
 #include "guest/handover_date.h"
 #include "guest/link.h"
-#include "guest/rescuer.h"
 #include "guest/service.h"
 #include "guest/silence_watch.h"
 #include "guest/status_service.h"
@@ -28,6 +27,7 @@
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
 #include "regions/replacement.h"
+#include "rescue/rescuer.h"
 
 namespace cotime::guest {
 namespace {
@@ -115,7 +115,7 @@ json prepare_for_suspend(TimingLoop& loop, const std::atomic<bool>& ending) {
 // The agent's main thread. A member is declared after all that it uses.
 class Agent {
  public:
-  Agent(Options options, platform::FaultPoints& faults, Pulses& pulses)
+  Agent(Options options, platform::FaultPoints& faults, rescue::Pulses& pulses)
       : options_(std::move(options)),
         follows_an_agent_(has_had_agent(options_)),
         faults_(faults),
@@ -139,7 +139,7 @@ class Agent {
         services_(start_services(context_)),
         control_(options_.clock, commands_) {}
 
-  void run(const platform::StopSignal& stop, Pulse& pulse, const Rescuer& rescuer) {
+  void run(const platform::StopSignal& stop, rescue::Pulse& pulse, const rescue::Rescuer& rescuer) {
     rescuer.log_limit();
     spdlog::info("publishing the clock at {}", options_.clock.string());
     platform::notify_supervisor("READY=1");
@@ -262,12 +262,12 @@ class Agent {
 
 }  // namespace
 
-void run_agent(Options options, Pulses& pulses) {
+void run_agent(Options options, rescue::Pulses& pulses) {
   const platform::StopSignal stop;
   platform::survive_lost_pages();
   platform::require_stable_counter();
   if (options.identity.empty()) options.identity = platform::machine_id();
-  Rescuer rescuer(pulses, options.rescue_priority);
+  rescue::Rescuer rescuer(pulses, options.rescue_priority);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
   const auto agent = despite_lost_files([&] { return std::make_unique<Agent>(options, faults, pulses); });
   agent->run(stop, pulses.main, rescuer);

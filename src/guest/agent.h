@@ -2,11 +2,11 @@
 #pragma once
 
 #include "guest/options.h"
-#include "guest/pulse.h"
+#include "rescue/pulse.h"
 
 namespace cotime::guest {
 
 // Keeps the clock until SIGTERM or SIGINT. The clock page stays, and ages, for the next agent.
-void run_agent(Options options, Pulses& pulses);
+void run_agent(Options options, rescue::Pulses& pulses);
 
 }  // namespace cotime::guest

@@ -6,12 +6,12 @@
 #include "config/logging.h"
 #include "guest/agent.h"
 #include "guest/counter_watch.h"
-#include "guest/watchdog.h"
 #include "platform/detached.h"
 #include "platform/program.h"
 #include "platform/socket_address.h"
 #include "regions/entries.h"
 #include "regions/regions.h"
+#include "rescue/watchdog.h"
 
 namespace cotime::guest {
 namespace {
@@ -160,11 +160,11 @@ int run(int argc, const char* const* argv) {
   if (!options.members.group && !members.empty() && members != clock::kMembersGroup)
     origins->refuse("members", "is no group on this machine");
   // It forks, so it comes before any thread.
-  std::optional<Watchdog> watchdog;
+  std::optional<rescue::Watchdog> watchdog;
   if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::seconds{1});
   platform::detach_into_processes();
   const config::Logging logging("cotime-guest");
-  Pulses unwatched;
+  rescue::Pulses unwatched;
   run_agent(options, watchdog ? watchdog->pulses() : unwatched);
   return kExitFine;
 }

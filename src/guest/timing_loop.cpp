@@ -10,9 +10,9 @@
 #include "base/random.h"
 #include "guest/counter_watch.h"
 #include "guest/failure_note.h"
-#include "guest/rescuer.h"
 #include "guest/status_changes.h"
 #include "platform/scheduling.h"
+#include "rescue/rescuer.h"
 
 namespace cotime::guest {
 namespace {
@@ -53,7 +53,7 @@ void take_over_consent(transport::GuestRegion& region, clock::Publisher& writer)
 }  // namespace
 
 TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publisher& writer,
-                       platform::FaultPoints& faults, Pulse& pulse, bool follows_an_agent)
+                       platform::FaultPoints& faults, rescue::Pulse& pulse, bool follows_an_agent)
     : links_(links),
       link_(&links.acquire()),
       region_(&link_->region()),
@@ -98,7 +98,7 @@ void TimingLoop::run(const std::stop_token& stop) {
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
   const RawTime began = writer_.counter().now();
   end_round(sleep.booking);
-  pulse_.beat(sleep.time, slack_within(statistics_.report().sync.holdover_margin, sleep.time));
+  pulse_.beat(sleep.time, rescue::slack_within(statistics_.report().sync.holdover_margin, sleep.time));
   faults_.sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
   begin_round();
   return wake();

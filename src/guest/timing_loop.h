@@ -13,12 +13,12 @@
 #include "guest/exchanger.h"
 #include "guest/link.h"
 #include "guest/options.h"
-#include "guest/pulse.h"
 #include "guest/service.h"
 #include "guest/statistics.h"
 #include "guest/vouching.h"
 #include "platform/stop_signal.h"
 #include "publish/publisher.h"
+#include "rescue/pulse.h"
 #include "rounds/agent_machine.h"
 #include "transport/follower.h"
 #include "transport/latest.h"
@@ -29,7 +29,7 @@ class TimingLoop {
  public:
   // `follows_an_agent`: an earlier one had left files at the clock's path.
   TimingLoop(const Options& options, Handoff<Link>& links, clock::Publisher& writer,
-             platform::FaultPoints& faults, Pulse& pulse, bool follows_an_agent = false);
+             platform::FaultPoints& faults, rescue::Pulse& pulse, bool follows_an_agent = false);
 
   void run(const std::stop_token& stop);
 
@@ -93,7 +93,7 @@ class TimingLoop {
   transport::GuestRegion* region_;
   clock::Publisher& writer_;
   platform::FaultPoints& faults_;
-  Pulse& pulse_;
+  rescue::Pulse& pulse_;
   PerPath<bool> paths_;
   const transport::GuestRegion* last_disrupted_;  // Or the first region.
   EvidenceKeeper keeper_;

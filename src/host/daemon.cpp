@@ -11,7 +11,6 @@
 #include "host/head_start.h"
 #include "host/lookout.h"
 #include "host/metrics.h"
-#include "host/mover.h"
 #include "host/orphans.h"
 #include "host/region_folder.h"
 #include "host/responders.h"
@@ -27,6 +26,7 @@
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
 #include "regions/ownership.h"
+#include "rescue/mover.h"
 #include "rounds/timetable.h"
 #include "transport/identity.h"
 
@@ -116,7 +116,7 @@ void run_daemon(const Options& options) {
   // A responder with a core of its own needs no priority.
   HeadStart head_start(options.cpu >= 0 ? 0 : options.rescue_priority);
   platform::Descriptor watch = RegionFolder::new_watch();
-  const Mover mover(watch, head_start.granted() > 0);
+  const auto mover = rescue::start_mover(watch, head_start.granted() > 0);
   platform::survive_lost_pages();
   if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
   platform::require_stable_counter();

@@ -1,4 +1,4 @@
-#include "guest/rescuer.h"
+#include "rescue/rescuer.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -9,7 +9,7 @@
 
 #include "platform/scheduling.h"
 
-namespace cotime::guest {
+namespace cotime::rescue {
 namespace {
 
 using namespace std::chrono_literals;
@@ -63,7 +63,7 @@ class Rescue : public testing::Test {
 };
 
 TEST_F(Rescue, ReachesAThreadThatWaitsForAStarvedThreadsLock) {
-  const Rescuer rescuer(pulses, 99);
+  Rescuer rescuer(pulses, 99);
   std::mutex lock;
   std::atomic<bool> held = false;
   std::atomic<bool> done = false;
@@ -86,7 +86,7 @@ TEST_F(Rescue, TakesThePriorityBackFromAThreadThatSpins) {
   std::atomic<bool> was_lent = false;
   std::atomic<bool> controller_ended = false;
   const std::jthread timing = on_the_core([&] {
-    const Rescuer rescuer(pulses, 99);  // Its thread has the same one core.
+    Rescuer rescuer(pulses, 99);  // Its thread has the same one core.
     pulses.timing.beat({});
     while (platform::own_priority() <= kControllers && !controller_ended)
       platform::sleep_for(kControllersRun);
@@ -100,7 +100,7 @@ TEST_F(Rescue, TakesThePriorityBackFromAThreadThatSpins) {
 }
 
 TEST_F(Rescue, DoesNotLiftAThreadOverControllersIfItGetsItsCoreWithoutThat) {
-  const Rescuer rescuer(pulses, 99);
+  Rescuer rescuer(pulses, 99);
   int lifts = 0;
   on_the_core([&] {
     pulses.timing.beat({});
@@ -114,7 +114,7 @@ TEST_F(Rescue, DoesNotLiftAThreadOverControllersIfItGetsItsCoreWithoutThat) {
 }
 
 TEST_F(Rescue, LeavesAThreadAloneWhileItHasSlack) {
-  const Rescuer rescuer(pulses, 99);
+  Rescuer rescuer(pulses, 99);
   std::atomic<bool> lent = false;
   const std::jthread timing = on_the_core([&] {
     pulses.timing.beat({}, slack_within(30s, {}));
@@ -126,4 +126,4 @@ TEST_F(Rescue, LeavesAThreadAloneWhileItHasSlack) {
 }
 
 }  // namespace
-}  // namespace cotime::guest
+}  // namespace cotime::rescue

@@ -51,7 +51,7 @@ class TimingThread : public testing::Test {
   platform::FaultPoints faults;
   Handoff<Link> links{std::make_shared<const Link>(Link::in_folder(folder / "regions", "one"))};
   clock::Publisher writer{folder / "clock", {.region = links.latest()->region_mapping()->path()}, faults};
-  Pulse pulse;
+  rescue::Pulse pulse;
   TimingLoop loop{options, links, writer, faults, pulse};
   std::jthread thread{[this](const std::stop_token& stop) {
     on_timing_thread = true;

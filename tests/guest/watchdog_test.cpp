@@ -1,4 +1,4 @@
-#include "guest/watchdog.h"
+#include "rescue/watchdog.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>
@@ -13,7 +13,7 @@
 #include "platform/scheduling.h"
 #include "support/quiet_fork.h"
 
-namespace cotime::guest {
+namespace cotime::rescue {
 namespace {
 
 using namespace std::chrono_literals;
@@ -81,4 +81,4 @@ TEST(Watchdog, SparesOneThatWaitsForACoreWhileTheWatchdogHasAnother) {
 }
 
 }  // namespace
-}  // namespace cotime::guest
+}  // namespace cotime::rescue

@@ -100,7 +100,7 @@ TEST_F(DeviceAccess, AnExchangeMakesFewAndNoneThatLocks) {
 TEST_F(DeviceAccess, TheRestOfARoundMakesFewAndNoneThatLocks) {
   member().region().host.write({.timescale = reference_.timescale()});
   clock::Publisher writer(scratch_.path() / "clock", {.region = link_.region_mapping()->path()}, *this);
-  guest::Pulse pulse;
+  rescue::Pulse pulse;
   guest::TimingLoop loop({}, links_, writer, *this, pulse);
   const AccessTrap trapped = trap();
   loop.run(stop_.get_token());

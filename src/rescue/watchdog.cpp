@@ -1,12 +1,8 @@
-#include "guest/watchdog.h"
+#include "rescue/watchdog.h"
 
 #include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
 #include <new>
 #include <string_view>
 
@@ -14,7 +10,7 @@
 #include "platform/procfs.h"
 #include "platform/scheduling.h"
 
-namespace cotime::guest {
+namespace cotime::rescue {
 namespace {
 
 // A freeze of any length counts as one of these.
@@ -43,9 +39,7 @@ void allow_for_a_stop(pid_t agent, const Pulses& pulses, Nanos patience) {
   for (int step = 0; step < kSteps; ++step) platform::sleep_for(patience / kSteps);
 }
 
-[[noreturn]] void watch(pid_t agent, const Pulses& pulses, Nanos patience) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  ::prctl(PR_SET_NAME, "cotime-watchdog");
+void watch(pid_t agent, const Pulses& pulses, Nanos patience) {
   // It looks seldom while the holdover margin would outlast a hang anyway.
   while (::getppid() == agent && !has_stopped(pulses.timing, patience) && !has_stopped(pulses.main, patience))
     platform::sleep_for(std::clamp(pulses.timing.slack(), patience / 4, patience));
@@ -57,22 +51,15 @@ void allow_for_a_stop(pid_t agent, const Pulses& pulses, Nanos patience) {
     constexpr std::string_view kReason = "cotime-guest: the agent hung, and its watchdog killed it\n";
     static_cast<void>(!::write(STDERR_FILENO, kReason.data(), kReason.size()));
   }
-  ::_exit(0);
 }
 
 }  // namespace
 
-Watchdog::Watchdog(Nanos patience) : pulses_(share_pulses()) {
-  const pid_t agent = ::getpid();
-  watcher_ = ::fork();
-  if (watcher_ < 0) throw_errno("cannot start the watchdog");
-  if (watcher_ == 0) watch(agent, *pulses_, patience);
+Watchdog::Watchdog(Nanos patience)
+    : pulses_(share_pulses()), watcher_("cotime-watchdog", SIGKILL, [&](pid_t agent, const sigset_t&) {
+        watch(agent, *pulses_, patience);
+      }) {
+  if (!watcher_.started()) throw_errno("cannot start the watchdog");
 }
 
-Watchdog::~Watchdog() {
-  ::kill(watcher_, SIGKILL);
-  ::waitpid(watcher_, nullptr, 0);
-  ::munmap(pulses_, sizeof(Pulses));
-}
-
-}  // namespace cotime::guest
+}  // namespace cotime::rescue

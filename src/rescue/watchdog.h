@@ -6,12 +6,11 @@
 // which the agent could have run, however that is cut up.
 #pragma once
 
-#include <sys/types.h>
-
 #include "base/time.h"
-#include "guest/pulse.h"
+#include "rescue/companion.h"
+#include "rescue/pulse.h"
 
-namespace cotime::guest {
+namespace cotime::rescue {
 
 class Watchdog {
  public:
@@ -19,16 +18,13 @@ class Watchdog {
   // again, so that must be no shorter than any sleep. A stop gets twice as long. Construct it before any
   // other thread.
   explicit Watchdog(Nanos patience);
-  Watchdog(const Watchdog&) = delete;
-  Watchdog& operator=(const Watchdog&) = delete;
-  ~Watchdog();
 
   // Each is watched from its first beat.
   [[nodiscard]] Pulses& pulses() { return *pulses_; }
 
  private:
-  Pulses* pulses_;  // Shared with the watching process.
-  pid_t watcher_;
+  Pulses* pulses_;  // Shared with the watching process, and never unmapped.
+  Companion watcher_;
 };
 
-}  // namespace cotime::guest
+}  // namespace cotime::rescue

@@ -11,11 +11,11 @@
 #include <optional>
 #include <thread>
 
-#include "guest/pulse.h"
 #include "platform/descriptor.h"
 #include "platform/stop_signal.h"
+#include "rescue/pulse.h"
 
-namespace cotime::guest {
+namespace cotime::rescue {
 
 // How late a round may come. Most of the holdover margin is kept for the daemon's outages. And however long
 // the margin is, SYNCED is due 3 s after a pause, which the agent cannot see until it runs.
@@ -73,4 +73,4 @@ class Rescuer {
   std::jthread thread_;
 };
 
-}  // namespace cotime::guest
+}  // namespace cotime::rescue

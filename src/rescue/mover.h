@@ -8,23 +8,13 @@
 // full host. So the second process also holds the daemon's, until the daemon has gone.
 #pragma once
 
-#include <sys/types.h>
-
 #include "platform/descriptor.h"
+#include "rescue/companion.h"
 
-namespace cotime::host {
+namespace cotime::rescue {
 
-class Mover {
- public:
-  // Construct it on the main thread, before any region or lock is opened. If no process can be had, the
-  // daemon does without.
-  Mover(const platform::Descriptor& watch, bool in_head_start);
-  Mover(const Mover&) = delete;
-  Mover& operator=(const Mover&) = delete;
-  ~Mover();
+// Call it on the main thread, before any region or lock is opened. If no process can be had, the daemon does
+// without.
+[[nodiscard]] Companion start_mover(const platform::Descriptor& watch, bool in_head_start);
 
- private:
-  pid_t process_ = -1;
-};
-
-}  // namespace cotime::host
+}  // namespace cotime::rescue

@@ -9,7 +9,7 @@
 
 #include "base/time.h"
 
-namespace cotime::guest {
+namespace cotime::rescue {
 
 // One thread's word on when it will next have finished its work. It holds no pointer, so another process can
 // read it.
@@ -38,4 +38,4 @@ struct Pulses {
   [[nodiscard]] std::array<const Pulse*, 2> both() const { return {&timing, &main}; }
 };
 
-}  // namespace cotime::guest
+}  // namespace cotime::rescue

@@ -1,5 +1,5 @@
 // The rescuer's thread takes no lock and allocates nothing, since a starved thread may hold any lock.
-#include "guest/rescuer.h"
+#include "rescue/rescuer.h"
 
 #include <dirent.h>
 #include <fcntl.h>
@@ -15,7 +15,7 @@
 #include "base/kernel_clocks.h"
 #include "platform/scheduling.h"
 
-namespace cotime::guest {
+namespace cotime::rescue {
 namespace {
 
 using Steady = std::chrono::steady_clock;
@@ -230,4 +230,4 @@ bool Rescuer::rest(Nanos time, Pulse::Time idle_until) {
   }
 }
 
-}  // namespace cotime::guest
+}  // namespace cotime::rescue

@@ -1,8 +1,8 @@
-#include "guest/pulse.h"
+#include "rescue/pulse.h"
 
 #include <unistd.h>
 
-namespace cotime::guest {
+namespace cotime::rescue {
 
 // Not inline, so that a test on symbols can show that the timing loop itself reads no clock of the machine.
 void Pulse::beat(Nanos rest, Nanos slack) {
@@ -11,4 +11,4 @@ void Pulse::beat(Nanos rest, Nanos slack) {
   due_ = std::chrono::steady_clock::now() + rest;
 }
 
-}  // namespace cotime::guest
+}  // namespace cotime::rescue
