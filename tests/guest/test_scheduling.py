@@ -184,8 +184,12 @@ def test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_gu
 
 
 def slowest_under_a_task_that_never_yields(plant, command):
+    """The agent gets no command before, since that would have alerted its rescuer."""
     plant.start_daemon(**on(CORES[:1]))
-    plant.boot("press", **on(CORES[-1:]))
+    plant.start_agent("press", **on(CORES[-1:]))
+    read = [PREFIX / "bin/cotime", "now", "--json", "--clock", plant.clock("press")]
+    wait_for(lambda: b'"SYNCED"' in subprocess.run(read, capture_output=True).stdout, 20, "SYNCED")
+    wait_for((plant.folder / "press.clock.sock").exists, 10, "the agent's socket")
     os.sched_setaffinity(0, CORES[:1])
     try:
         fill(plant, CORES[-1])
