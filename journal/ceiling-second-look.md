@@ -50,7 +50,7 @@ Three containers had the clock's folder, read-only, and no `/proc` or `/dev`. Th
 | `Stress.ReadersFollow...` | **No.** It excused private epochs and never asked that a reader leaves one, so readers that never followed would pass. Each must now follow in each round |
 | `Allowance` | **No.** It went with its class, and with it the check that a slow machine still publishes. `Step.NoneOnAMachineSoSlow...` has that again. The eight attempts cover a stall of about 11 ms each time, where the allowance grew to its maximum |
 | `Questions.AreOpenedOnTheLastBound...` | **No.** It had lost the second loss, the stretch's exact start and "reported once". They are back. The stretch now ends at the restart, by the old clock's time |
-| Four `Questions` of a lost region | No longer ask that the agent calls the cut an alarm. The verdicts are still checked |
+| Four `Questions` of a lost region | They no longer asked that the agent calls the cut an alarm. They do again, once it has a new region |
 | `EachMarkerCounts...`, `LoweredTrust...`, a handle on an unset page, a handle that met a cut region | No, and they follow changed behaviour. Each answer is still true |
 | The judge's limit in a hold | Stricter, but after a SYNCED reading: 68 µs where it was 1 µs |
 | The judge's order | No. Under undated markers an observer's SYNCED reading bound nobody, though other SYNCED ones are promised to be in order with it. It binds them again, and so it does the next epoch |
@@ -61,7 +61,7 @@ Three containers had the clock's folder, read-only, and no `/proc` or `/dev`. Th
 | Python's UTC bound | No longer asks for a bound at the first try. The manual does not promise one, and the truth is checked at each |
 | The lucky path, now on the ring | It still shows the bug. But those 16 hosts no longer run with a lane, where they had no breach when we ran them |
 | Mixed readers and releases, and the upgrade | No, as the upgrade now needs a restart. The new clock may begin 0.25 s below an old reader, in another epoch, and the upgraded guest's own dropouts are not counted |
-| The application in VMs is a member | Yes for members. No observer is taken through a restore |
+| The application in VMs is a member | Yes for members. No observer was taken through a restore, and one now is |
 
 The rewritten tests of consent were not read.
 

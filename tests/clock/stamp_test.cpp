@@ -329,7 +329,7 @@ TEST_P(Questions, OfALostRegionOutlastALostPageToo) {
   std::filesystem::resize_file(rig.sources.region, 0);
   static_cast<void>(rig.writer->check());
   rig.replace_region();
-  rig.mend();
+  EXPECT_EQ(rig.follow_region(), Disruption::kAlarm);
   lose_page();
   expect_finding_on_new_page();
 }
@@ -392,7 +392,7 @@ TEST_P(Questions, OfALostRegionEndAtAMarkerToo) {
   std::filesystem::resize_file(rig.sources.region, 0);
   static_cast<void>(rig.writer->check());
   rig.replace_region();
-  rig.mend();
+  EXPECT_EQ(rig.follow_region(), Disruption::kAlarm);
   static_cast<void>(rig.writer->check());
   rig.mark();
   rig.freeze(1s);
@@ -406,7 +406,7 @@ TEST_P(Questions, OfALostRegionEndAtAMarkerThatComesBeforeTheHandover) {
   rig.replace_region();
   rig.mark();
   rig.freeze(1s);
-  rig.mend();
+  EXPECT_EQ(rig.follow_region(), Disruption::kMarker);
   EXPECT_FALSE(found_on_new_page());
 }
 
@@ -415,7 +415,7 @@ TEST_P(Questions, OfALostRegionTakeStampsBackAtOnceAndReportOnlyWhatIsWrong) {
   static_cast<void>(rig.writer->check());
   EXPECT_TRUE(distrusted(converted(clock, taken)));
   rig.replace_region();
-  rig.mend();
+  EXPECT_EQ(rig.follow_region(), Disruption::kAlarm);
   EXPECT_FALSE(rig.writer->take_retracted());
   rig.start_agent();
   exchange();

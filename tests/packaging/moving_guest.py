@@ -21,6 +21,7 @@ class Guest:
         self.shell = host.boot("press")
         self.await_clock()
 
+    user = "plc"
     make_image = staticmethod(Image)
     make_post = staticmethod(make_post)
 
@@ -28,7 +29,7 @@ class Guest:
         return dax_post(self.shell)
 
     def await_clock(self):
-        start_relay(self.shell, self.find_post())
+        start_relay(self.shell, self.find_post(), self.user)
         self.tally = self.judge.recovers(self.shell, "after boot", 20)
 
     def reboot(self, command="reboot -f"):

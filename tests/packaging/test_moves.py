@@ -70,6 +70,22 @@ def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_con
     assert guest.recovers("after the host's reboot, and consent")
 
 
+class Observed(Guest):
+    user = "nobody"
+
+
+def test_an_observer_keeps_its_order_and_returns_to_its_epoch_after_each_restore(power_on, shared):
+    guest = Observed(power_on("one", days=1), shared)
+    guest.save(shared / "saved")
+    when_saved = guest.tally
+    for restore in ("after a restore", "after a second restore of the same file"):
+        guest.tally = when_saved
+        guest.restore(shared / "saved")
+        assert not guest.recovers(restore)
+        assert guest.tally["falls"] == 0
+        guest.save(shared / "later")
+
+
 def test_with_consent_a_drain_a_reboot_and_the_return_need_no_person(power_on, shared):
     """Only the VM's home has a pass for a shared oscillator."""
     home, away = power_on("one", days=1), power_on("two", days=2)

@@ -117,11 +117,11 @@ def dax_post(vm):
     return wait_for(lambda: vm.attempt(f"ls /dev/{name} 2>&1 | grep ^/dev/dax")[0], 60, "post")
 
 
-def start_relay(vm, post=None):
-    """A controller, whose only privilege is the group `cotime`. It posts every reading that it takes."""
+def start_relay(vm, post=None, user="plc"):
+    """An application that posts every reading. The only privilege of `plc` is the group `cotime`."""
     post = post or dax_post(vm)
     wait_for(lambda: vm.attempt("test -e /run/cotime/clock")[1] == 0, 120, "clock page")
-    vm.sh(f"chmod 666 {post}; su plc -c 'witness relay {post}' >/dev/null 2>&1 &")
+    vm.sh(f"chmod 666 {post}; su {user} -c 'witness relay {post}' >/dev/null 2>&1 &")
 
 
 def note_if_synced_is_not_judged():

@@ -31,9 +31,10 @@ struct Tally {
   std::int64_t least_bracket_ns = INT64_MAX;
   std::uint32_t disruptions = 0;
   std::uint64_t epoch = 0;
+  std::int64_t falls = 0;  // From one epoch to the next too, since this judge began.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, readings, synced, bounded, dishonest, backwards, least_bound_ns,
-                                   last_bound_ns, least_bracket_ns, disruptions, epoch)
+                                   last_bound_ns, least_bracket_ns, disruptions, epoch, falls)
 
 std::atomic<bool> tally_wanted;
 
@@ -64,6 +65,7 @@ class Judge {
       }
     }
     tally_.backwards += reading.epoch == tally_.epoch && reading.time_ns < latest_ns_;
+    tally_.falls += reading.time_ns < latest_ns_;
     tally_.epoch = reading.epoch;
     tally_.last_bound_ns = reading.error_ns;
     tally_.least_bound_ns = std::min(tally_.least_bound_ns, reading.error_ns);
@@ -78,7 +80,8 @@ class Judge {
 
  private:
   void print() {
-    fmt::print("{}\n", nlohmann::json(std::exchange(tally_, {.epoch = tally_.epoch})).dump());
+    fmt::print("{}\n",
+               nlohmann::json(std::exchange(tally_, {.epoch = tally_.epoch, .falls = tally_.falls})).dump());
     if (std::fflush(stdout) != 0) throw_errno("cannot print");
   }
 
