@@ -52,9 +52,10 @@ void Precedence::sleep_for(Nanos time) {
   ::syscall(SYS_futex, &called_, FUTEX_WAIT_PRIVATE, 0, &timeout);
 }
 
-bool Precedence::begin_turn(HostTime now) {
+bool Precedence::begin_turn(HostTime now, bool kept_waiting) {
   turn_began_ = gave_way_ = now;
   answers_call_ = called_.exchange(0) != 0;
+  brief_ = answers_call_ || (kept_waiting && raised());
   return answers_call_;
 }
 
@@ -62,7 +63,7 @@ bool Precedence::begin_turn(HostTime now) {
 bool Precedence::goes_on(HostTime now) {
   if (!raised()) return true;
   if (std::chrono::abs(now - gave_way_) >= kLongestHold) give_way(now);
-  return answers_call_ ? gave_way_ == turn_began_ : std::chrono::abs(now - turn_began_) < kLongestTurn;
+  return brief_ ? gave_way_ == turn_began_ : std::chrono::abs(now - turn_began_) < kLongestTurn;
 }
 
 HostTime Precedence::end_turn(HostTime now) {

@@ -1,7 +1,8 @@
 // A responder's real-time priority, for when guests go unserved because it is kept from its core.
 //
 // A raised responder has the least priority. That puts it ahead of a crowd, and interrupts no controller. It
-// must sleep after each turn, whatever the guests ask.
+// must sleep after each turn, whatever the guests ask. A turn in a controller's gap is brief: if normal tasks
+// are left under 5% of a core, the kernel stops the controller for up to 50 ms (journal/hold-ups.md).
 //
 // Controllers may leave each core some time, but never two cores at once. A raised responder runs just when
 // its own core falls free, as the guests there are about to. So it may call a responder on another core,
@@ -27,7 +28,7 @@ class Precedence {
   // A call ends it.
   void sleep_for(Nanos time);
   // True if the turn answers a call.
-  bool begin_turn(HostTime now);
+  bool begin_turn(HostTime now, bool kept_waiting = false);
   // Call it every few microseconds of a turn. False once the turn must end.
   bool goes_on(HostTime now);
   // Gives the earliest time at which the next may begin, but for a call.
@@ -51,6 +52,7 @@ class Precedence {
 
   // Of the present turn.
   bool answers_call_ = false;
+  bool brief_ = false;
   HostTime turn_began_{};
   HostTime gave_way_{};
 

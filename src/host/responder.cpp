@@ -66,9 +66,10 @@ void Responder::run(const std::stop_token& stop) {
   Crew::Post& post = crew_.posts[number_];
   for (HostTime wakes = crew_.reference.now(); !stop.stop_requested();) {
     const HostTime now = crew_.reference.now();
-    const bool called = precedence_.begin_turn(now);
+    const Nanos late = std::clamp<Nanos>(now - wakes, {}, kTick);
+    const bool called = precedence_.begin_turn(now, late >= kKeptWaiting);
     crew_.loan.tend(now);
-    heed_lateness(now, std::clamp<Nanos>(now - wakes, {}, kTick));
+    heed_lateness(now, late);
     if (called) {
       // It then waits for its core and does not sleep, so that it sees when that falls free.
       post.wakes.store(wakes = std::min(wakes, now), std::memory_order_relaxed);
@@ -93,8 +94,9 @@ void Responder::heed_lateness(HostTime now, Nanos late) {
   bool needed = !due(now, crew_.kept_apart, kCallsLast);
   if (late >= kKeptWaiting && due(now, guests_asked_, kTick)) {
     guests_asked_ = now;
-    const auto suffers = [now](const Port* port) {
-      return goes_unserved(*port->region, now, kUnservedTooLong);
+    const auto suffers = [now, restarted = !due(now, started_, kWordLasts)](const Port* port) {
+      // After an outage there is no time to wait for a guest's word.
+      return restarted || goes_unserved(*port->region, now, kUnservedTooLong);
     };
     if (std::ranges::any_of(server_.ports().members(), suffers)) {
       needed = true;

@@ -77,6 +77,7 @@ class Responder {
   ReferenceWatch watch_;
   int priority_;
   Precedence& precedence_;
+  HostTime started_ = crew_.reference.now();
   HostTime guests_asked_{};  // Whether they go unserved.
   HostTime house_kept_{};
   HostTime last_fine_{};

@@ -73,6 +73,12 @@ TEST_F(RaisedResponder, TakesUnderATwentiethFromControllersHoweverOftenItIsCalle
   EXPECT_LT(held, 5ms);
 }
 
+TEST_F(RaisedResponder, LeavesNormalTasksOverHalfOfAControllersShortGap) {
+  precedence.begin_turn(now, true);
+  EXPECT_TRUE(precedence.goes_on(now + 10us));
+  EXPECT_FALSE(precedence.goes_on(now + 40us));
+}
+
 TEST_F(RaisedResponder, DoesNotSleepThroughACall) {
   const std::jthread caller([this] { precedence.call(kRaisedAt, kHighest); });
   const auto began = std::chrono::steady_clock::now();
