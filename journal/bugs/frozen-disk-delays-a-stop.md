@@ -64,13 +64,28 @@ A child differs from a thread in these ways, each of which needed care:
 | It can be killed alone, with a lock in its hand | The program then aborts, and is restarted |
 | It shows the program's mappings in /proc, so `mark` would take it for the holder of a deleted region | The search leaves out processes of that name. One that takes the name hides only itself |
 | `getpid` gives its own id | The store asks for the program's, when it stops that for a new mount |
-| The journal would show its id on each line | The log keeps a plain thread if it goes to the journal, which is no disk |
+| The journal would show its id on each line | The log keeps a plain thread if it goes to a socket, as the journal is |
 
 One difference remains. A thread that the child starts, such as the log's writer, is out of the rescuer's reach. If a controller starves it just while it holds a lock, the watchdog restarts the agent. We have not seen that.
 
 Outside systemd the work stays in threads. The simulator's pauses go by threads, and were not checked with children. So another supervisor still learns of such an end only at the thaw.
 
 These were weighed on paper: `KillMode=none`, which systemd has deprecated; and a thin parent as the main process, which changes the pid that operators signal.
+
+## What a tester tried
+
+**The log could still hide a crash.** It kept its plain thread whenever `JOURNAL_STREAM` was set. But systemd sets that for either output, so also with `StandardError=append:FILE`. With that file's disk frozen, a killed daemon's end was not reported, where the herald had reported it. The log now asks whether its own descriptor is a socket.
+
+Nothing else failed, so the design stays.
+
+| trial | result |
+|---|---|
+| 212 faults during saves, each followed by a start: `SIGKILL` or `SIGTERM` for the program, its children or all, and `SIGSTOP` until a watchdog's kill | After each, the version shown was no older than the last of 966 acknowledged saves. No start was refused, and no child stayed |
+| A child that outlives its program | It did so after 22 of those. It has its `SIGKILL` by then, so it can only finish one system call. It keeps the store's lock until it is gone, and has none of the program's sockets |
+| Limits of 4 to 12 tasks for the agent | It saves with 6 or more, as it does with threads. Without room for a child, the thread does the work |
+| `strace` of both programs | Only the children wait for the state folder |
+| CPU for one empty piece of work, in three alternating runs on a busy machine | 115, 116 and 133 µs with a thread; 195, 250 and 253 with a child too. The noise of an agent's whole start hid that |
+| `prlimit` on a running agent | It does not reach a child that is already there |
 
 ## Tests
 

@@ -3,9 +3,9 @@
 #include <spdlog/details/log_msg_buffer.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
-#include <cstdlib>
 #include <list>
 #include <mutex>
 
@@ -17,6 +17,13 @@ namespace {
 
 constexpr std::chrono::milliseconds kLastWait{200};  // Half of the outage that readers ride out.
 constexpr std::size_t kMostLines = 1024;
+
+// Unlike fstat(), this never asks a file system.
+bool is_socket(int descriptor) {
+  int type = 0;
+  socklen_t size = sizeof type;
+  return ::getsockopt(descriptor, SOL_SOCKET, SO_TYPE, &type, &size) == 0;
+}
 
 }  // namespace
 
@@ -46,7 +53,7 @@ class Logging::Sink final : public spdlog::sinks::base_sink<std::mutex>,
     const BlockedSignals left_to_the_program;
     // The journal is a socket, and would show another process's id on each line.
     writer_ = platform::run_detached([self = shared_from_this()] { self->write_lines(); },
-                                     /*may_use_disk=*/std::getenv("JOURNAL_STREAM") == nullptr);
+                                     /*may_use_disk=*/!is_socket(STDERR_FILENO));
   }
 
   // Not through stdio, whose lock a blocked write would keep from exit().

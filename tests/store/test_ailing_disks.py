@@ -19,6 +19,7 @@ pytestmark = pytest.mark.usefixtures("own_mounts", "short_holdover")
 
 WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
 RECOVERY_S = 3
+WRITE_TO_STDERR = "1 0x2 "
 LOOKS_S = 6  # A program looks at its folder at least twice.
 
 
@@ -181,6 +182,23 @@ def test_systemd_sees_a_crash_or_a_stop_while_the_disk_is_frozen(plant, ending, 
         wait_for(lambda: "calibration" in ask(plant, "status").get("shortfalls", []), 20, "hung write")
         plant.agents["press"].send_signal(ending)
         assert plant.agents["press"].wait(RECOVERY_S) == status
+
+
+def test_systemd_sees_a_crash_while_the_logs_disk_is_frozen(plant):
+    """As with StandardError=append:FILE. JOURNAL_STREAM is then still set, for the standard output."""
+    def log_is_stuck():
+        children = " ".join(of_each_thread(plant.daemon.pid, "children").values()).split()
+        return any(call.startswith(WRITE_TO_STDERR) for process in (plant.daemon.pid, *children)
+                   for call in of_each_thread(process, "syscall").values())
+
+    with frozen(logs := plant.folder / "logs"):
+        run("fsfreeze", "--unfreeze", logs)
+        with open(logs / "log", "a") as log:
+            run("fsfreeze", "--freeze", logs)
+            plant.start_daemon(env=supervised(plant) | {"JOURNAL_STREAM": "8:1"}, stderr=log)
+        wait_for(log_is_stuck, 20, "hung write")
+        plant.daemon.kill()
+        assert plant.daemon.wait(RECOVERY_S) == -signal.SIGKILL
 
 
 @pytest.fixture

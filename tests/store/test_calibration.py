@@ -69,7 +69,10 @@ def assert_kept(shown, saved):
     assert shown["version"] > saved["version"] or all(shown[key] == saved[key] for key in VALUES)
 
 
-def test_a_save_outlasts_kills_and_is_used(machine):
+@pytest.mark.parametrize("under_systemd", [False, True])
+def test_a_save_outlasts_kills_and_is_used(machine, monkeypatch, under_systemd):
+    if under_systemd:  # Child processes then do the writing.
+        monkeypatch.setenv("NOTIFY_SOCKET", "")
     machine.start("host")
     machine.start("a")
     assert machine.run("show").returncode == 1
