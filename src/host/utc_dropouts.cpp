@@ -37,7 +37,7 @@ void UtcDropoutCounter::inherit(const Translation& translation) {
 }
 
 bool UtcDropoutCounter::add(const Translation& translation, bool has_guests) {
-  if (!has_guests) synced_.reset();
+  if (!has_guests || translation.limit == records::SteeringLimit::kNone) synced_.reset();
   const HostTime now = translation.segment.until;
   const auto latest = [this]() -> UtcDropout& {
     return dropouts_.recent[dropouts_.count % dropouts_.recent.size()];

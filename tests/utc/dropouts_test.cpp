@@ -51,5 +51,17 @@ TEST(UtcDropouts, NoneIsCountedWithNoLimitOrNoGuest) {
   }
 }
 
+// It would never end, and nor would its alert.
+TEST(UtcDropouts, NoneIsInheritedOnceTheLimitIsRemoved) {
+  Rig before(kDeclared);
+  before.run_until(1s);
+  host::UtcDropoutCounter counter;
+  counter.inherit(before.page->latest().value());
+  Rig after("");
+  after.run_until(2s);
+  EXPECT_FALSE(counter.add(after.page->latest().value(), true));
+  EXPECT_EQ(counter.dropouts().count, 0U);
+}
+
 }  // namespace
 }  // namespace cotime::utc
