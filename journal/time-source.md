@@ -41,3 +41,16 @@ Counting in each agent would also see a reading and a translation whose bounds p
 | ptp4l with `clock_servo nullf`, to leave the VM's clock alone | It stayed lost for 25 s with a grandmaster. With the PI servo, the port reaches SLAVE |
 | The first packaged deputy | Always unreachable. It read `time_source = "auto"` as a daemon started by hand does, and asked nobody. Only the test with the real units showed it |
 | ptp4l with its default `sanity_freq_limit`, under emulation | Its port left SLAVE every 1 to 3 s, and the guests showed it. The test passed, in 217 s, but could not tell its own faults from those |
+
+## What a tester tried
+
+ptp4l 3.1.1 and chronyd ran in a network namespace, and steered nothing. A `free_running` ptp4l reached SLAVE after `pmc` had set `SYNCHRONIZATION_UNCERTAIN_NP` to 0. Each fault was made once.
+
+| fault | a guest saw |
+|---|---|
+| Either is killed | `unreachable` after 0.35 s |
+| Either is stopped | `silent` after 1.2 s for chronyd, and 2.2 s for ptp4l |
+| The link goes down; the grandmaster, with four announcements a second, is killed | `lost` after 0.1 s; 1.0 s |
+| cotime's daemon is down for 2.7 s; it is stopped | No change; `unknown` after 3.9 s |
+| ptp4l runs in another network namespace | `silent` for good, since our abstract address does not exist there. An address in the file system would need a folder that both can use. The manual states the limit |
+| `steering_limit_ppm` is removed, and the daemon restarted | **A bug.** The new daemon inherited a dropout that could never end, so its alert would have fired until the next restart. A daemon with no limit now inherits none |
