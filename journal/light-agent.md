@@ -48,7 +48,7 @@ The daemon's CPU, in % of a core, with 512 guests and 64 that come and go each s
 | before | 17.3, 16.8, 14.3 | 20.0, 18.7, 17.9 | 38.1, 37.4, 35.9 |
 | after | 9.9, 10.4, 10.1 | 7.5, 7.8, 7.7 | 34.9, 36.2, 37.3 |
 
-The port table is still copied for each change, and the names are still sorted to find strays.
+Admission [still queued](crowds-boot.md) for the folder's lock. The port table is still copied for each change, and the names are still sorted to find strays.
 
 ## What it did not do
 

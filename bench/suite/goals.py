@@ -43,7 +43,7 @@ def measure(goal: Goal, oscillator: str, rig: Rig) -> Outcome:
         time.sleep(1 + len(guests) / 250)
         boot = watch.wait_until_synced(booted := host.boot(), PATIENCE_S)
         host.prepare_daemon()
-        time.sleep(SETTLING_S)
+        time.sleep(max(SETTLING_S, 3 + len(guests) / 100))  # Until each has had its turn for a first save.
 
         meter = CpuMeter(host)
         start, before = now(), host.applications.tallies(guests)
