@@ -90,15 +90,21 @@ void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nan
                                  const Circumstances& circumstances) {
   const RawTime start = published_.slew.anchor;
   const bool was_synced = synced_at(published_, start);
-  if (was_synced && (aged.status != Status::kSynced || !is_synced)) {
-    // A disruption came at some moment since the last round, which the counter cannot tell.
+  const bool has_lapsed = aged.status != Status::kSynced || !is_synced;
+  if (was_synced && (has_lapsed || circumstances.handed_over)) {
+    // A disruption or a loss came at some moment since the last round, which the counter cannot tell.
     const bool disrupted = circumstances.disruption != Disruption::kNone && cause != Cause::kAgentHeldUp;
-    const RawTime left =
-        disrupted ? start : std::clamp(clock::synced_end(published_), start, start + elapsed);
+    const RawTime left = disrupted || circumstances.handed_over
+                             ? start
+                             : std::clamp(clock::synced_end(published_), start, start + elapsed);
     report_.outside_synced += start + elapsed - left;
-    begin_dropout(cause, clock::time_at(published_, left));
-  } else if (was_synced && circumstances.handed_over) {
-    begin_dropout(Cause::kLostPage, aged.time);
+    begin_dropout(has_lapsed ? cause : Cause::kLostPage, clock::time_at(published_, left));
+  } else if (!was_synced && published_.ceiling != Status::kUnsynced &&
+             report_.status == static_cast<std::int64_t>(Status::kSynced)) {
+    // The last agent died between taking the bound away and reporting that.
+    report_.outside_synced += elapsed;
+    ever_synced_ = true;
+    begin_dropout(circumstances.handed_over ? Cause::kLostPage : cause, report_.time);
   } else if (!was_synced && ever_synced_) {
     report_.outside_synced += elapsed;
   }
@@ -149,7 +155,8 @@ void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
   const HostTime known_until = was_synced ? last.synced_until : last.time;
   HostTime left = std::min(known_until, now);
   ever_synced_ = ever_synced_ || was_synced;
-  if (!clock::names_timescale(last.epoch, next.epoch)) {
+  const bool same_timescale = clock::names_timescale(last.epoch, next.epoch);
+  if (!same_timescale) {
     // Nothing ties the two timescales, so the last report is taken to be of just now.
     follow_epoch(now - last.time);
     left = now;
@@ -162,7 +169,9 @@ void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
   }
   if (ever_synced_ && last.status != static_cast<std::int64_t>(Status::kUnsynced))
     report_.outside_synced += now - left;
-  if (was_synced) begin_dropout(left < now ? Cause::kAgentDown : Cause::kLostPage, left);
+  if (was_synced)
+    begin_dropout(left < now ? Cause::kAgentDown : Cause::kLostPage,
+                  same_timescale ? std::min(last.time, now) : now);
 }
 
 void Statistics::count_round(const clock::ClockModel& before, const clock::ClockModel& next,
@@ -180,7 +189,10 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   if (cause == Cause::kMarker && had_left_before(circumstances.marked, now)) cause = Cause::kAgentHeldUp;
 
   const Nanos total_before = report_.outside_synced;
-  follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
+  const RawTime in_force = std::max(now, circumstances.in_force);
+  const bool renews = aged.status == Status::kSynced && synced_at(next, in_force);
+  follow_dropouts(renews ? clock::reading_at(before, in_force) : aged, is_synced, elapsed, cause,
+                  circumstances);
   book(total_before, next, elapsed > kRecovery);
   if (inherited_ && published_.ceiling == Status::kUnsynced && fresh.status != Status::kUnsynced)
     bridge_lost_page(next, fresh.time);
@@ -189,7 +201,7 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
       before.ceiling != Status::kUnsynced)
     follow_epoch(fresh.time - aged.time);
   if (fresh.status != Status::kUnsynced) keep_dates_before(fresh.time);
-  if (is_synced) end_dropout(fresh.time);
+  if (is_synced) end_dropout(clock::time_at(next, in_force));
   if (ever_synced_)
     note_error(circumstances.handed_over ? kUnbounded : std::max(aged.error, fresh.error), elapsed);
   ever_synced_ = ever_synced_ || is_synced;
@@ -282,8 +294,7 @@ void Statistics::unplan_dropout(Cause cause) {
 
 void Statistics::end_dropout(HostTime ended) {
   records::Dropout& last = report_.history.numbered(report_.dropouts);
-  if (report_.dropouts > 0 && last.length == kUnbounded)
-    last.length = std::max(ended - last.began, Nanos::zero());
+  if (last.length == kUnbounded) last.length = std::max(ended - last.began, Nanos::zero());
 }
 
 void Statistics::follow_epoch(Nanos step) {

@@ -28,6 +28,7 @@ class Statistics {
     std::uint64_t alarm = 0;
     records::Dated
         marked;  // After a marker: the date of the first since the last round, as far as it is kept.
+    RawTime in_force = RawTime::min();  // When readers got the new model. The agent may have been held up.
   };
 
   // The host's UTC less its reference.

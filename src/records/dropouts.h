@@ -47,7 +47,7 @@ struct DropoutHistory {
   std::array<std::uint64_t, static_cast<std::size_t>(Cause::kLostPage)> by_cause{};  // See dropouts_of().
   std::array<Dropout, 4> recent{};
 
-  // The first dropout has the number 1. Only the last few are kept.
+  // The first dropout has the number 1, and number 0 ends at the first SYNCED. Only the last few are kept.
   [[nodiscard]] Dropout& numbered(std::uint64_t number) { return recent[number % recent.size()]; }
   [[nodiscard]] const Dropout& numbered(std::uint64_t number) const { return recent[number % recent.size()]; }
 };

@@ -67,6 +67,37 @@ TEST_F(StatisticsTest, SaysHowLongSyncedLastsAndNeverLonger) {
   EXPECT_EQ(report.synced_until, HostTime{});
 }
 
+TEST_F(StatisticsTest, ADropoutLastsUntilReadersGetTheModelThatEndsIt) {
+  answered(model_at(100ms), {.in_force = RawTime{550ms}});
+  ASSERT_EQ(report.dropouts, 1U);
+  EXPECT_EQ(report.history.numbered(1).began + report.history.numbered(1).length, HostTime{550ms});
+}
+
+TEST_F(StatisticsTest, AModelThatHasRunOutWhenReadersGetItMakesOneDropout) {
+  answered(model_at(100ms), {.in_force = RawTime{650ms}});
+  unanswered(model_at(700ms, Status::kHoldover));
+  EXPECT_EQ(report.dropouts, 1U);
+}
+
+TEST_F(StatisticsTest, CountsADropoutThatTheLastAgentHadNoTimeToReport) {
+  model = unbounded(model_at(100ms));
+  statistics = Statistics{2, report, model};
+  answered(model_at(200ms));
+  expect_only(Cause::kAgentDown);
+  EXPECT_EQ(report.history.numbered(1).length, 200ms);
+}
+
+TEST_F(StatisticsTest, ALostPageIsDatedFromTheLastRoundThatHadIt) {
+  for (const Nanos now : {100ms, 5000ms}) {
+    const HostTime last_round = report.time;
+    answered(model_at(now), {.handed_over = true});
+    EXPECT_EQ(report.history.numbered(report.dropouts).began, last_round);
+  }
+  statistics = Statistics{2, report, model = {}};
+  answered(model_at(8s));
+  EXPECT_EQ(report.history.numbered(3).began, HostTime{5s});
+}
+
 TEST_F(StatisticsTest, BooksAGapThoughTheAgentRestartsBeforeAnExchangeConfirmsIt) {
   unanswered(model_at(10s, Status::kHoldover));
   statistics = Statistics{2, report, model};
