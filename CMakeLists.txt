@@ -14,7 +14,7 @@ add_subdirectory(src/clock)
 add_subdirectory(src/library)
 
 if(COTIME_PROGRAMS)
-  foreach(part IN ITEMS regions publish ptp sync rounds rescue store config control monitor host guest vm qualify run cli sim)
+  foreach(part IN ITEMS regions publish ptp sync rounds rescue store config control monitor events host guest vm qualify run cli sim)
     add_subdirectory(src/${part})
   endforeach()
   cotime_enforce_layers()

@@ -8,7 +8,7 @@ set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEsxX -p no:cacheprovider -p p
 # keeps a test in that run: see docs/development.md.
 set(COTIME_SLOW_TESTS
   audit_audit bench_suite cli_doctor cli_events cli_status
-  fuzz_build fuzz_exchange fuzz_mailboxes fuzz_regions fuzz_server
+  fuzz_build fuzz_events fuzz_exchange fuzz_mailboxes fuzz_regions fuzz_server
   guest_chrony guest_restart guest_scheduling host_by_hand host_machine host_resources host_shared_cores
   live_simulator model_page_death model_page_marker model_page_naive monitor_rules packaging_upgrade
   planted_planted_defects qualify_qualify report_page utc_simulated)

@@ -7,6 +7,7 @@ from functools import partial
 import host_cases
 import program_cases
 import virtual_cases
+from audit_year import audit_year
 from commands import commands
 from costs import agent_cost, idle_host
 from figures import Outcome
@@ -126,7 +127,7 @@ def in_virtual_time() -> dict[str, Case]:
     return {"paths": partial(virtual_cases.drawn, "scenarios/paths.toml", "--random-paths", 2000, AS_WRITTEN),
             "fleet": partial(virtual_cases.drawn, "scenarios/fleet.toml", "--random-faults", 400, AS_WRITTEN),
             "virtual-hour": virtual_cases.hour, "events": virtual_cases.events,
-            "model": program_cases.model}
+            "audit": audit_year, "model": program_cases.model}
 
 
 CASES = goals() | on_a_full_host() | simulated() | on_the_real_counter() | in_virtual_time()

@@ -24,14 +24,14 @@ DROPOUTS_IN_A_FILE = 230  # As many as fit, at two lines each.
 
 
 def timed(name: str, call: Callable[[], Any], right: Check,
-          prepare: Callable[[], None] = lambda: None) -> Outcome:
+          prepare: Callable[[], None] = lambda: None, target: float | None = None) -> Outcome:
     times, answers = [], []
     for _ in range(REPEATS):
         prepare()
         start = time.perf_counter()
         answers.append(call())
         times.append(1000 * (time.perf_counter() - start))
-    figure = Figure(name, statistics.median(times), "ms", beside=f"worst of {REPEATS}: {spoken(max(times))}")
+    figure = Figure(name, statistics.median(times), "ms", target, f"worst of {REPEATS}: {spoken(max(times))}")
     return Outcome([figure], True, [f"{name} gave a wrong answer"] * (not all(map(right, answers))))
 
 

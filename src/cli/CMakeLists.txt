@@ -5,6 +5,7 @@ cotime_library(cli
   cotime::cotime
   cotime_config
   cotime_control
+  cotime_events
   cotime_library
   cotime_monitor
   cotime_platform

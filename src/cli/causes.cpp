@@ -53,6 +53,13 @@ constexpr auto kAdvice = std::to_array<Advice>({
     {"found_wrong", "readings of this stretch were later found not to deserve their bound",
      "Distrust what was stamped then. The dropout beside it says which assumption failed."},
     {"unseen", "its cause was not recorded", ""},
+    {"not_yet_synced", "the clock had yet to be SYNCED after its start", ""},
+    {"no_record", "no record of this guest reaches back so far", ""},
+    {"not_watched", "nobody watched the guest, or the record of that is lost", ""},
+    {"lines_lost", "the guest counted events that the log lacks", ""},
+    {"clock_stepped", "the system clock stepped, so these times are in doubt", ""},
+    {"contested", "two guests reported through one region", ""},
+    {"future", "this time has yet to come", ""},
 });
 
 }  // namespace

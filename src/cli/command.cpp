@@ -37,6 +37,8 @@ template <class T>
 Command& Command::option(const std::string& name, T& value, const std::string& help) {
   CLI::Option* option = app_->add_option(name, value, help);
   if constexpr (std::is_same_v<T, std::filesystem::path>) option->check(config::not_empty());
+  if constexpr (std::is_same_v<T, std::vector<std::filesystem::path>>)
+    option->check(config::not_empty())->allow_extra_args(false);
   if constexpr (std::is_integral_v<T>) option->transform(config::decimal());
   if (value != T{}) option->capture_default_str();
   return *this;
@@ -44,6 +46,8 @@ Command& Command::option(const std::string& name, T& value, const std::string& h
 
 template Command& Command::option(const std::string&, std::string&, const std::string&);
 template Command& Command::option(const std::string&, std::filesystem::path&, const std::string&);
+template Command& Command::option(const std::string&, std::vector<std::filesystem::path>&,
+                                  const std::string&);
 template Command& Command::option(const std::string&, std::int64_t&, const std::string&);
 template Command& Command::option(const std::string&, double&, const std::string&);
 

@@ -32,8 +32,8 @@ class Command {
     return *kept;
   }
 
-  // T is std::string, std::filesystem::path, std::int64_t or double. A name without dashes is positional.
-  // What `value` holds now is the default.
+  // T is std::string, std::filesystem::path, std::int64_t or double, or a vector of paths for an option that
+  // may be repeated. A name without dashes is positional. What `value` holds now is the default.
   template <class T>
   Command& option(const std::string& name, T& value, const std::string& help);
   Command& required();  // The option that was declared last.

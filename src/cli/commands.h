@@ -18,6 +18,7 @@ void add_run_command(Command& tool);
 void add_doctor_command(Command& tool);
 void add_qualify_command(Command& tool);
 void add_events_command(Command& tool);
+void add_audit_command(Command& tool);
 void add_capture_command(Command& tool);
 void add_new_epoch_command(Command& tool);
 void add_sim_command(Command& tool);

@@ -1,22 +1,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <chrono>
-#include <optional>
-#include <utility>
+#include <span>
 
-#include "base/default_paths.h"
 #include "base/errors.h"
-#include "base/kernel_clocks.h"
+#include "cli/causes.h"
 #include "cli/commands.h"
-#include "cli/guest_events.h"
-#include "cli/host_events.h"
+#include "cli/event_logs.h"
 #include "cli/period.h"
-#include "cli/survey.h"
 #include "cli/text.h"
-#include "control/control.h"
-#include "monitor/incident.h"
-#include "platform/detached.h"
 
 namespace cotime::cli {
 namespace {
@@ -36,29 +28,6 @@ struct EventsArguments {
   bool json = false;
 };
 
-Period period_of(const Command& command, const EventsArguments& arguments, Nanos now) {
-  constexpr Nanos kAround = std::chrono::minutes{5};
-  // Of a day, minute or second that has begun, only the part up to now is meant.
-  const auto end_of = [now](const std::string& text) {
-    const Nanos last = parse_moment(text, now, End::kLast);
-    return parse_moment(text, now) <= now ? std::min(last, now) : last;
-  };
-  Period period;
-  if (command.given("--at")) {
-    const Nanos moment = parse_moment(arguments.at, now);
-    const Nanos last = parse_moment(arguments.at, now, End::kLast);
-    // The margin is not the user's choice, so it takes in neither the future nor another day than was named.
-    const Nanos margin = last - moment < kAround ? kAround : Nanos{};
-    period = {moment - margin, std::max(std::min(moment + margin, now), end_of(arguments.at))};
-  }
-  if (command.given("--since")) period.since = parse_moment(arguments.since, now);
-  if (command.given("--until")) period.until = end_of(arguments.until);
-  if (period.since > period.until)
-    throw BadInput(fmt::format("the period would start at {}, after its end at {}",
-                               utc_text(period.since.count(), 0), utc_text(period.until.count(), 0)));
-  return period;
-}
-
 // A question about a period gets the whole answer.
 std::size_t most_events(const Command& command, const EventsArguments& arguments) {
   if (arguments.last < 0) throw BadInput("--last must not be negative");
@@ -66,107 +35,102 @@ std::size_t most_events(const Command& command, const EventsArguments& arguments
   return arguments.last == 0 || whole_period ? SIZE_MAX : static_cast<std::size_t>(arguments.last);
 }
 
-// Runs work that reads a state disk, and gives up on a disk that hangs. The work must own all that it uses.
-template <class Work>
-auto from_disk(Work work) {
-  constexpr int kPatienceSeconds = 10;
-  auto result = platform::run_detached(std::move(work));
-  if (!result.valid()) throw std::runtime_error("cannot start a thread");
-  // Long logs may take any time, as long as the work goes on.
-  constexpr Nanos kLeastWork = std::chrono::milliseconds{1};
-  const auto worked = [] {
-    return read_clock(CLOCK_PROCESS_CPUTIME_ID) - read_clock(CLOCK_THREAD_CPUTIME_ID);
-  };
-  Nanos before = worked();
-  for (int idle = 0; result.wait_for(std::chrono::seconds{1}) != std::future_status::ready;) {
-    idle = worked() - before < kLeastWork ? idle + 1 : 0;
-    if (idle == 0) before = worked();
-    if (idle == kPatienceSeconds)
-      throw std::runtime_error(fmt::format("the disk that has the logs has not answered for {} s", idle));
+std::string exchanges_text(const json& exchanges) {
+  std::vector<Row> rows{{"  ", "PATH", "HOST TIME", "ROUND TRIP", "RESIDENCE TO HOST", "TO GUEST"}};
+  for (const json& exchange : exchanges) {
+    const auto field = [&](const char* key) { return exchange.at(key).get<std::int64_t>(); };
+    const Int128 round_trip = Int128{field("t2")} - field("t3") - field("t1") + field("t4") -
+                              field("residence_to_host_ns") - field("residence_to_guest_ns");
+    rows.push_back({"", exchange.at("path"), seconds_text(field("t4")),
+                    span_text(static_cast<std::int64_t>(round_trip)), span(exchange, "residence_to_host_ns"),
+                    span(exchange, "residence_to_guest_ns")});
   }
-  return result.get();
+  return table(rows);
 }
 
-bool is_folder(const fs::path& path) {
-  return from_disk([path] { return fs::is_directory(path); });
+std::string guest_event_text(const json& event, bool with_exchanges) try {
+  const json& from = event.at("from");
+  const std::string cause = event.at("cause");
+  std::string text =
+      fmt::format("{}  {:>20}  {:>8} -> {:8}  {}: {}", utc_text(event.at("logged_utc_ns"), 0),
+                  seconds_text(event.at("time_ns")), from.is_null() ? "" : from.get<std::string>(),
+                  event.at("to").get<std::string>(), cause, advice_for(cause).meaning);
+  if (event.contains("began_ns")) text += ", from " + seconds_text(event.at("began_ns"));
+  if (event.contains("length_ns")) text += " (it lasted " + span(event, "length_ns") + ")";
+  if (event.contains("lost")) text += " (" + event.at("lost").dump() + " earlier events were lost)";
+  text += '\n';
+  if (with_exchanges && !event.at("exchanges").empty()) text += exchanges_text(event.at("exchanges"));
+  return text;
+} catch (const json::exception&) {
+  return "(a damaged event)\n";
 }
 
-bool has_log(const fs::path& state) {
-  return from_disk(
-      [state] { return fs::exists(state / "events.jsonl") || fs::exists(state / "events.1.jsonl"); });
+std::string length_text(const json& event) {
+  if (event.at("goes_on") == true) return "goes on";
+  return event.at("length_ns").is_null() ? "unknown" : span(event, "length_ns");
 }
 
-fs::path agents_state(const fs::path& clock) {
-  try {
-    return control::call(clock, {{"command", "state-folder"}}).get<std::string>();
-  } catch (const control::Unreachable& error) {
-    if (clock == kDefaultClockPage && has_log(kDefaultGuestState)) return kDefaultGuestState;
-    throw std::runtime_error(std::string(error.what()) + "; name its state folder with --state");
+std::string host_events_text(const json& events) {
+  std::vector<Row> rows{{"UTC", "GUEST", "LENGTH", "CAUSE"}};
+  for (const json& event : events) {
+    const std::string cause = event.at("cause");
+    rows.push_back({utc_text(event.at("began_utc_ns"), 3), event.at("guest"), length_text(event),
+                    fmt::format("{}{}: {}{}", cause, event.at("planned") == true ? " (planned)" : "",
+                                advice_for(cause).meaning,
+                                event.contains("missed")
+                                    ? " (after " + event.at("missed").dump() + " that are not in the log)"
+                                    : "")});
   }
+  return table(rows);
 }
 
-// Guests that are processes may share a state folder. An agent that cannot give its name gets the whole log.
-std::optional<std::string> agents_name(const fs::path& clock) try {
-  return control::call(clock, {{"command", "name"}}).get<std::string>();
-} catch (const std::runtime_error&) {
-  return std::nullopt;
-}
-
-void show_guests_log(const EventsArguments& arguments, const Question& question) {
-  if (!arguments.guest.empty())
-    throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
-  const fs::path state = arguments.state.empty() ? agents_state(arguments.subject.clock()) : arguments.state;
-  if (!arguments.state.empty() && !has_log(state))
-    throw std::runtime_error(state.string() +
-                             " has no event log, or none yet; name the daemon's or the agent's state folder");
-  const auto name = arguments.state.empty() ? agents_name(arguments.subject.clock()) : std::nullopt;
-  const Answer answer = from_disk([=] { return guest_events(state, name, question); });
-  if (arguments.json) {
-    print_json(answer.events);
-  } else {
-    for (const json& event : answer.events)
-      fmt::print("{}", guest_event_text(printable(event), arguments.exchanges));
+// Throws, with a line for each stretch, unless there is none.
+void require_watched(std::map<std::string, events::Claims> guests, const Period& window) {
+  if (guests.empty()) guests[""];
+  std::string text;
+  for (auto& [guest, claims] : guests) {
+    for (const auto& [since, until] : unaccounted(std::move(claims), window)) {
+      text += fmt::format(
+          "\n  {} to {}{}{}", since == Nanos::min() ? "the beginning" : utc_text(since.count(), 3),
+          utc_text(until.count(), 3), guest.empty() ? "" : "  ", printable(guest).get<std::string>());
+    }
   }
-  require_watched(answer.unwatched);
-}
-
-void show_hosts_log(const Command& command, const EventsArguments& arguments, const Question& question) {
-  if (arguments.exchanges)
-    throw BadInput("the exchanges are in the guest's own log; run `cotime events --exchanges` there");
-  const fs::path regions =
-      arguments.state.empty() || command.given("--regions") ? arguments.subject.regions() : "";
-  fs::path logs = monitor::logs_folder(arguments.state.empty() ? regions : arguments.state);
-  // The daemon's link to its logs goes with the regions, at a reboot.
-  if (!is_folder(logs) && arguments.state.empty() && !command.given("--regions"))
-    logs = monitor::logs_folder(kDefaultHostState);
-  const Answer answer =
-      from_disk([=, guest = arguments.guest] { return host_events(logs, regions, guest, question); });
-  const bool whole = is_folder(logs);
-  if (arguments.json) {
-    print_json(answer.events);
-  } else if (!answer.events.empty()) {
-    fmt::print("{}", host_events_text(printable(answer.events)));
-  } else if (whole && answer.unwatched.empty()) {
-    fmt::print("{}\n", question.names_a_period()
-                           ? "No dropouts."
-                           : "The log is empty. To learn whether a period was watched, give --since.");
-  }
-  if (!whole)
-    throw std::runtime_error("the daemon's logs are not at " + logs.string() +
-                             ", so dropouts may be missing; name its state folder with --state");
-  require_watched(answer.unwatched);
+  if (!text.empty())
+    throw std::runtime_error(
+        "the log cannot speak for these stretches, which nobody watched, or whose lines are lost:" + text);
 }
 
 int show_events(const Command& command, const EventsArguments& arguments) {
   const Nanos now = utc_now();
-  const Question question{period_of(command, arguments, now), most_events(command, arguments), now};
-  if (!arguments.state.empty() && !is_folder(arguments.state))
-    throw BadInput(arguments.state.string() + " is not a folder");
-  if (arguments.state.empty() ? arguments.subject.is_host(command)
-                              : is_folder(monitor::logs_folder(arguments.state))) {
-    show_hosts_log(command, arguments, question);
-  } else {
-    show_guests_log(arguments, question);
+  const events::Question question{period_of(command, arguments.since, arguments.until, now,
+                                            command.given("--at") ? around(arguments.at, now) : Period{}),
+                                  most_events(command, arguments), now};
+  const Logs logs(command, arguments.subject, arguments.state);
+  if (logs.is_host && arguments.exchanges)
+    throw BadInput("the exchanges are in the guest's own log; run `cotime events --exchanges` there");
+  events::History history = logs.read(arguments.guest, question);
+  if (!arguments.guest.empty() && history.claims.empty())
+    throw BadInput("no guest \"" + arguments.guest + "\" has a region or an event log");
+
+  json listed = json::array();
+  for (json& event : std::span(history.events).last(std::min(question.last, history.events.size()))) {
+    if (logs.is_host) event["utc"] = utc_text(event.at("began_utc_ns"));
+    listed.push_back(std::move(event));
+  }
+  if (arguments.json) {
+    print_json(listed);
+  } else if (!logs.is_host) {
+    for (const json& event : listed)
+      fmt::print("{}", guest_event_text(printable(event), arguments.exchanges));
+  } else if (!listed.empty()) {
+    fmt::print("{}", host_events_text(printable(listed)));
+  }
+  logs.require_found();
+  if (question.names_a_period()) require_watched(std::move(history.claims), question.window());
+  if (logs.is_host && !arguments.json && listed.empty()) {
+    fmt::print("{}\n", question.names_a_period()
+                           ? "No dropouts."
+                           : "The log is empty. To learn whether a period was watched, give --since.");
   }
   return kExitFine;
 }

@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
       add_doctor_command(tool);
       add_qualify_command(tool);
       add_events_command(tool);
+      add_audit_command(tool);
       add_capture_command(tool);
       add_calibration_command(tool);
       add_new_epoch_command(tool);

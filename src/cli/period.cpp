@@ -1,5 +1,6 @@
 #include "cli/period.h"
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <ctime>
@@ -8,6 +9,7 @@
 #include <string_view>
 
 #include "base/errors.h"
+#include "cli/text.h"
 
 namespace cotime::cli {
 namespace {
@@ -36,6 +38,12 @@ std::optional<Nanos> parse_as(const std::string& text, const std::string& format
   return fields.tm_mday == day ? std::optional{moment} : std::nullopt;  // The 30th of February has moved on.
 }
 
+// Of a day, minute or second that has begun, only the part up to now is meant.
+Nanos end_of(const std::string& text, Nanos now) {
+  const Nanos last = parse_moment(text, now, End::kLast);
+  return parse_moment(text, now) <= now ? std::min(last, now) : last;
+}
+
 }  // namespace
 
 Nanos parse_moment(const std::string& text, Nanos now, End end) {
@@ -61,6 +69,24 @@ Nanos parse_moment(const std::string& text, Nanos now, End end) {
   throw BadInput(
       "\"" + text +
       "\" is not a time such as 03:12, 2027-01-05T03:12:00Z or 03:12+01:00, nor a span such as 90m");
+}
+
+Period around(const std::string& text, Nanos now) {
+  constexpr Nanos kAround = 5min;
+  const Nanos moment = parse_moment(text, now);
+  // The margin is not the user's choice, so it takes in neither the future nor another day than was named.
+  const Nanos margin = parse_moment(text, now, End::kLast) - moment < kAround ? kAround : Nanos{};
+  return {moment - margin, std::max(std::min(moment + margin, now), end_of(text, now))};
+}
+
+Period period_of(const Command& command, const std::string& since, const std::string& until, Nanos now,
+                 Period period) {
+  if (command.given("--since")) period.since = parse_moment(since, now);
+  if (command.given("--until")) period.until = end_of(until, now);
+  if (period.since > period.until)
+    throw BadInput("the period would start at " + utc_text(period.since.count(), 0) + ", after its end at " +
+                   utc_text(period.until.count(), 0));
+  return period;
 }
 
 }  // namespace cotime::cli

@@ -4,11 +4,12 @@
 #include <string>
 
 #include "base/time.h"
-#include "monitor/coverage.h"
+#include "cli/command.h"
+#include "events/period.h"
 
 namespace cotime::cli {
 
-using monitor::Period;
+using events::Period;
 
 enum class End : bool { kFirst, kLast };
 
@@ -16,5 +17,12 @@ enum class End : bool { kFirst, kLast };
 // date (the last such time before `now`) may be left out; or a span before `now`, such as "90m". The last
 // end of a date, a minute or a second is its last nanosecond. Throws BadInput.
 [[nodiscard]] Nanos parse_moment(const std::string& text, Nanos now, End end = End::kFirst);
+
+// What --at means.
+[[nodiscard]] Period around(const std::string& text, Nanos now);
+
+// `period`, with the ends that the command's --since and --until give. Throws BadInput.
+[[nodiscard]] Period period_of(const Command& command, const std::string& since, const std::string& until,
+                               Nanos now, Period period = {});
 
 }  // namespace cotime::cli

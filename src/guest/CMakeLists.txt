@@ -1,4 +1,4 @@
-cotime_library(guest cotime_clock cotime_control cotime_monitor cotime_platform cotime_ptp cotime_publish cotime_rescue cotime_rounds cotime_store cotime_sync cotime_regions
+cotime_library(guest cotime_clock cotime_control cotime_events cotime_platform cotime_ptp cotime_publish cotime_rescue cotime_rounds cotime_store cotime_sync cotime_regions
                cotime::cotime Boost::headers spdlog::spdlog Threads::Threads)
 cotime_unity(cotime_guest EXCEPT exchanger.cpp link.cpp timing_loop.cpp vouching.cpp)
 

@@ -135,7 +135,8 @@ class Agent {
                  .wake = [this] { loop_.doorbell().ring(); },
                  .boot = writer_.boot(),
                  .recall = [this](const sync::FailureRecord& noted) { loop_.recall(noted); },
-                 .tap = &loop_.tap()},
+                 .tap = &loop_.tap(),
+                 .counter = [this] { return writer_.counter_now(); }},
         services_(start_services(context_)),
         control_(options_.clock, commands_) {}
 

@@ -4,37 +4,49 @@
 #include <optional>
 #include <utility>
 
-#include "base/kernel_clocks.h"
-#include "guest/status_changes.h"
-#include "monitor/event_writer.h"
+#include "events/files.h"
+#include "events/status_changes.h"
+#include "events/writer.h"
 
 namespace cotime::guest {
 namespace {
 
-constexpr std::size_t kMostBytes = std::size_t{2} << 20;
-// A write costs as much as several rounds, and `cotime events` can wait for the next.
-constexpr Nanos kPaceOfCoverage = std::chrono::seconds{4};
+// So new a line waits for the next tick. A boot or a short dropout then takes one write, after it is over.
+constexpr Nanos kFresh = std::chrono::milliseconds{50};
+
+events::Writer::Disk disk_of(const std::filesystem::path& state) {
+  constexpr std::size_t kMostBytes = std::size_t{2} << 20;
+  return {
+      [state](const auto& /*guest*/, const auto& lines) { events::append_events(state, lines, kMostBytes); },
+      [state](const auto& guest) { return events::record_file(state, guest); }};
+}
 
 class EventLog final : public Service {
  public:
   explicit EventLog(const ServiceContext& context)
       : context_(context),
-        state_(context.options.state),
         name_(context.options.name),
-        changes_(context.inherited) {}
+        changes_(context.inherited),
+        writer_(disk_of(context.options.state)) {}
+  ~EventLog() override { look(); }
 
   void on_round(const RoundRecord& round) override {
-    for (nlohmann::json& event : changes_.observe(round)) {
+    for (nlohmann::json& event : changes_.observe(round.report, round.recent, round.samples)) {
       if (!name_.empty()) event["guest"] = name_;  // Guests that are processes may share a state folder.
-      event["age_ns"] = age_of(round.report).count();
-      coverage_.logged(writer_.add(state_, std::move(event)));
+      const Nanos age = age_of(round.report);
+      event["age_ns"] = age.count();
+      if (!write_from_) write_from_ = read_clock(CLOCK_MONOTONIC) + kFresh + round.report.period - age;
+      writer_.add(name_, std::move(event));
     }
-    logged_ = round.report;
+    if (events::has_news(std::exchange(logged_, round.report), round.report)) record(round.report);
   }
 
   void tick() override {
-    cover();
-    writer_.tick();
+    writer_.collect();
+    look();
+    if (write_from_ > read_clock(CLOCK_MONOTONIC)) return;
+    write_from_.reset();
+    writer_.write();
   }
 
  private:
@@ -45,23 +57,28 @@ class EventLog final : public Service {
            newest.period;
   }
 
-  void cover() {
-    const auto logged = std::exchange(logged_, std::nullopt);
-    const monitor::Coverage::Moment now{utc_now(), read_clock(CLOCK_MONOTONIC)};
-    const records::GuestReport report = context_.report();
-    if (!logged || has_news(*logged, report)) return;
-    const bool synced = static_cast<monitor::State>(report.status) == monitor::State::kSynced;
-    if (const auto stretch = coverage_.look(now, report, synced))
-      writer_.cover(monitor::coverage_file(state_, name_), *stretch);
+  // The record follows the log.
+  void look() {
+    if (const records::GuestReport newest = context_.report(); !events::has_news(logged_, newest))
+      record(newest);
+  }
+
+  void record(const records::GuestReport& report) {
+    const auto now = events::Moment::now([&] {
+      return records::Dated{report.epoch, report.paired_host + (context_.counter() - report.paired_counter)};
+    });
+    events::Sighting sighting = events::Sighting::of(report, now);
+    if (report.rounds == 0 || events::has_news(report, context_.report()))
+      sighting.outside = events::Reason::kNone;
+    writer_.add_sighting(name_, std::move(sighting));
   }
 
   const ServiceContext& context_;
-  std::filesystem::path state_;
   std::string name_;
-  StatusChanges changes_;
-  std::optional<records::GuestReport> logged_;  // Of the last round that was shown since the last tick.
-  monitor::Coverage coverage_;
-  monitor::EventWriter writer_{kMostBytes, kPaceOfCoverage};
+  events::StatusChanges changes_;
+  records::GuestReport logged_;  // Of the last round that was shown.
+  std::optional<Nanos> write_from_;
+  events::Writer writer_;
 };
 
 }  // namespace

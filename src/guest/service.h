@@ -82,6 +82,8 @@ struct ServiceContext {
   // Hands the timing thread what an earlier agent had seen fail.
   std::function<void(const sync::FailureRecord&)> recall = [](const sync::FailureRecord&) {};
   ExchangeTap* tap = nullptr;
+  // Reads the guest's counter. This one is only for the services' own thread.
+  std::function<RawTime()> counter;
 };
 
 // A wake-up costs as much as a round, so an idle agent has few. A lost file is still found within a second.

@@ -8,9 +8,9 @@
 #include <utility>
 
 #include "base/random.h"
+#include "events/status_changes.h"
 #include "guest/counter_watch.h"
 #include "guest/failure_note.h"
-#include "guest/status_changes.h"
 #include "platform/scheduling.h"
 #include "rescue/rescuer.h"
 
@@ -143,6 +143,7 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);
   circumstances_.disruption = round_.disruption;
   circumstances_.handed_over = writer_.take_handover();
+  circumstances_.in_force = writer_.next_switch();
   circumstances_.reference_is_fine = round_.host.reference == records::ReferenceState::kFine;
   circumstances_.steering_limit_ppm = round_.host.steering_limit_ppm;
   if (const auto wrong = writer_.take_retracted()) statistics_.count_wrong_stretch(wrong->from, wrong->until);
@@ -192,7 +193,7 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   consent_stands_ = writer_.note().consent.stands();
   const sync::FailureRecord& failures = machine_.synchronizer().memory().failures;
   const bool failed = std::exchange(round_.failures, failures) != failures;
-  if (failed || has_news(round_.report, report) || rounds_.write_available() == kQueuedRounds) {
+  if (failed || events::has_news(round_.report, report) || rounds_.write_available() == kQueuedRounds) {
     round_.report = report;
     rounds_.push(round_);  // If the services have fallen behind, they miss a round.
   }

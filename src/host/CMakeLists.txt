@@ -2,7 +2,7 @@
 pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 find_package(ZLIB REQUIRED)
 
-cotime_library(host cotime_clock cotime_library cotime_monitor cotime_platform cotime_ptp cotime_rescue cotime_rounds cotime_store cotime_sync cotime_regions
+cotime_library(host cotime_clock cotime_library cotime_events cotime_platform cotime_ptp cotime_rescue cotime_rounds cotime_store cotime_sync cotime_regions
                cotime_vm Boost::headers PkgConfig::PROMETHEUS spdlog::spdlog Threads::Threads ZLIB::ZLIB)
 cotime_unity(cotime_host EXCEPT lookout.cpp reference.cpp responder.cpp responders.cpp server.cpp system_clock_model.cpp)
 

@@ -14,7 +14,6 @@
 #include "host/orphans.h"
 #include "host/region_folder.h"
 #include "host/responders.h"
-#include "host/roll_call.h"
 #include "host/service.h"
 #include "host/sleep_hook.h"
 #include "monitor/shortfalls.h"
@@ -130,7 +129,6 @@ void run_daemon(const Options& options) {
       .boot_id = transport::identity_of(platform::boot_id()),
       .cores_to_spin_on =
           rounds::cores_to_spin_on(platform::inherited_cores().size(), head_start.granted() > 0)};
-  RollCall(options.regions).clear_if_overtaken();
   Lookout lookout(options, reference, info.host_id);
   lookout.look(info, folder.port_table());
   folder.note_reference(info.timescale, reference.code());

@@ -4,18 +4,14 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
 #include <utility>
 
-#include "base/kernel_clocks.h"
-#include "host/backlog.h"
-#include "host/roll_call.h"
-#include "monitor/event_writer.h"
-#include "monitor/held_looks.h"
-#include "monitor/incident_watch.h"
+#include "events/files.h"
+#include "events/handover.h"
+#include "events/ledger.h"
 #include "platform/detached.h"
 #include "platform/held_folder.h"
 #include "regions/entries.h"
@@ -24,92 +20,86 @@ namespace cotime::host {
 namespace {
 
 namespace fs = std::filesystem;
-using monitor::IncidentWatch;
-using Watches = std::map<std::string, IncidentWatch>;
 
 // A report holds its last few dropouts with their own times, so looking more often would show no more.
 constexpr auto kPeriod = std::chrono::seconds{1};
 constexpr std::size_t kMostBytesForAGuest = std::size_t{256} << 10;
+constexpr std::ptrdiff_t kMostWaitingFacts = 512;  // A dropout gives up to four.
 constexpr std::ptrdiff_t kMostDepartedGuests = 256;
 
-void forget_oldest_departed(const fs::path& logs, const std::set<std::string>& present) {
-  std::vector<std::pair<fs::file_time_type, fs::path>> departed;
-  for (const std::string& guest : monitor::logged_guests(logs)) {
-    const fs::path folder = monitor::log_folder(logs, guest);
-    std::error_code never_written;
-    if (!present.contains(guest))
-      departed.emplace_back(std::max(fs::last_write_time(folder / "events.jsonl", never_written),
-                                     fs::last_write_time(monitor::coverage_file(folder), never_written)),
-                            folder);
+void log_facts(const fs::path& log, const events::Writer::Texts& entries) {
+  std::vector<events::Fact> facts;
+  for (const std::string& entry : entries) {
+    if (auto fact = events::fact_in(nlohmann::json::parse(entry))) facts.push_back(std::move(*fact));
   }
-  std::ranges::sort(departed);
-  for (std::ptrdiff_t i = 0; i < std::ssize(departed) - kMostDepartedGuests; ++i)
-    platform::in_held_folder(departed[static_cast<std::size_t>(i)].second,
-                             [](const fs::path& held) { fs::remove_all(held); });
+  std::optional<std::vector<events::Incident>> logged;
+  try {
+    logged = events::read_incidents(log, 0);
+  } catch (const std::runtime_error&) {
+    logged.reset();  // If it can still be written, it at worst gets again what it has already.
+  }
+  std::vector<std::string> lines;
+  for (const auto& incident : events::lines_for(facts, logged.value_or(std::vector<events::Incident>{}))) {
+    nlohmann::json line = describe(incident);
+    line["logged_utc_ns"] = incident.logged_utc.count();
+    lines.push_back(line.dump());
+  }
+  if (!lines.empty() || !logged) events::append_events(log, lines, kMostBytesForAGuest);
 }
 
-std::vector<monitor::Incident> end_of_log(const fs::path& logs, const std::string& guest,
-                                          std::size_t last) try {
-  return monitor::read_incidents(monitor::log_folder(logs, guest), last);
+// Makes the folder of logs, and deletes those of all but the last guests to leave. Returns those guests.
+std::vector<std::string> tidy_logs(const fs::path& logs, const std::set<std::string>& present) try {
+  regions::create_folder(logs);
+  std::vector<std::pair<fs::file_time_type, std::string>> departed;
+  for (const std::string& guest : events::logged_guests(logs)) {
+    if (present.contains(guest)) continue;
+    const fs::path log = events::log_folder(logs, guest);
+    std::error_code never_written;
+    departed.emplace_back(std::max(fs::last_write_time(log / "events.jsonl", never_written),
+                                   fs::last_write_time(events::record_file(log), never_written)),
+                          guest);
+  }
+  std::ranges::sort(departed, std::greater{});
+  std::vector<std::string> kept;
+  for (const auto& [date, guest] : departed) {
+    if (std::ssize(kept) < kMostDepartedGuests) {
+      kept.push_back(guest);
+    } else {
+      platform::in_held_folder(events::log_folder(logs, guest),
+                               [](const fs::path& held) { fs::remove_all(held); });
+    }
+  }
+  return kept;
 } catch (const std::exception& error) {
   spdlog::warn("cannot read the event log: {}", error.what());
   return {};
 }
 
-struct Resumed {
-  Watches watches;
-  Backlog::Guests unlogged;  // By the last daemon.
-};
-
-// Whatever the disk does, each newcomer gets a watch. At worst it logs again what is logged already.
-// So does every guest that has a log, at a daemon's `first` look, since it may have left in a dropout.
-Resumed resume_watches(const fs::path& logs, const std::vector<std::string>& newcomers,
-                       const std::set<std::string>& present, const RollCall::Guests& seen_before,
-                       Backlog::Guests inherited, bool first) {
-  std::map<std::string, std::vector<monitor::Incident>> logged;
-  for (const std::string& guest : newcomers) logged.try_emplace(guest);
-  try {
-    regions::create_folder(logs);
-    forget_oldest_departed(logs, present);
-    if (first) {
-      for (const std::string& guest : monitor::logged_guests(logs)) logged.try_emplace(guest);
-    }
-  } catch (const std::exception& error) {
-    spdlog::warn("cannot read the event log: {}", error.what());
-  }
-  Resumed resumed;
-  for (auto& [guest, lines] : logged) {
-    // A backlog may be of any age, since an earlier release's daemon leaves it as it is.
-    lines = end_of_log(logs, guest, inherited[guest].empty() ? 0 : SIZE_MAX);
-    const auto& unlogged = resumed.unlogged[guest] = news_to(lines, inherited[guest]);
-    lines.insert(lines.end(), unlogged.begin(), unlogged.end());
-    const auto seen = seen_before.find(guest);
-    resumed.watches[guest] = IncidentWatch(
-        monitor::standing(lines), seen == seen_before.end() ? std::nullopt : std::optional{seen->second});
-  }
-  return resumed;
+events::Writer::Disk disk_of(const fs::path& logs) {
+  return {[logs](const auto& guest, const auto& facts) { log_facts(events::log_folder(logs, guest), facts); },
+          [logs](const auto& guest) { return events::record_file(events::log_folder(logs, guest)); },
+          kMostWaitingFacts};
 }
 
 class EventLog final : public Service {
  public:
   explicit EventLog(const ServiceContext& context)
       : context_(context),
-        logs_(monitor::logs_folder(fs::absolute(context.options.state))),
-        roll_call_(context.options.regions),
-        seen_before_(roll_call_.recall()),
-        backlog_(context.options.regions),
-        inherited_(backlog_.guests()),
+        logs_(events::logs_folder(fs::absolute(context.options.state))),
+        writer_(disk_of(logs_)),
+        handover_(context.options.regions),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
  private:
   void run(const std::stop_token& stop) {
+    watches_ = handover_.take_over(writer_);
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stopped;
     while (!stop.stop_requested()) {
       look();
       point_to_logs();
-      writer_.tick();
+      writer_.write();
       stopped.wait_for(lock, stop, kPeriod, [] { return false; });
     }
     look();
@@ -117,7 +107,7 @@ class EventLog final : public Service {
 
   // The tool names a host by its regions, and has to find the logs from there, with or without a daemon.
   void point_to_logs() const try {
-    const fs::path link = monitor::logs_folder(context_.options.regions);
+    const fs::path link = events::logs_folder(context_.options.regions);
     std::error_code none;
     const fs::path target = fs::read_symlink(link, none);
     if (target == logs_ || fs::absolute(link) == logs_) return;
@@ -130,124 +120,67 @@ class EventLog final : public Service {
   }
 
   void look() {
-    const std::vector<GuestView> guests = context_.monitored();
-    std::set<std::string> present;
-    for (const GuestView& guest : guests) present.insert(guest.name);
-    admit(present);
+    writer_.collect();
+    const std::vector<GuestView> before = std::exchange(guests_, context_.monitored());
+    if (!has_tidied_ ||
+        !std::ranges::equal(before, guests_, [](const GuestView& one, const GuestView& other) {
+          return one.name == other.name && one.region == other.region;
+        }))
+      follow_guests(before);
+    for (const GuestView& guest : guests_) {
+      const auto look = events::Look::at(guest.region->as<transport::GuestRegion>());
+      events::Watch& watch = watches_[guest.name];
+      log(guest.name, guest.deleted ? watch.observe_deleted(look) : watch.observe(look));
+      writer_.add_sighting(guest.name, look.sighting(guest.deleted));
+    }
+    // A guest may have left in a dropout, before this daemon's time.
+    if (platform::is_ready(tidying_)) {
+      for (const std::string& guest : tidying_.get()) {
+        if (!has_swept_ && !watches_.contains(guest)) log(guest, events::Watch().found_gone(utc_now()));
+      }
+      has_swept_ = true;
+    }
+    handover_.keep(watches_, writer_);
+  }
 
-    // A guest may have had a fault since the last look, so its region is read once more before it is let go.
+  void follow_guests(const std::vector<GuestView>& before) {
+    std::set<std::string> present;
     std::set<const platform::Mapping*> regions;
-    for (const GuestView& guest : guests) regions.insert(guest.region.get());
-    for (const GuestView& left : std::exchange(guests_, guests)) {
-      if (!regions.contains(left.region.get()))
-        look_at(left,
-                present.contains(left.name) ? &IncidentWatch::region_replaced : &IncidentWatch::region_gone);
+    for (const GuestView& guest : guests_) {
+      present.insert(guest.name);
+      regions.insert(guest.region.get());
+    }
+    // A guest may have had a fault since the last look, so its region is read once more before it is let go.
+    for (const GuestView& left : before) {
+      if (regions.contains(left.region.get())) continue;
+      const auto look = events::Look::at(left.region->as<transport::GuestRegion>());
+      events::Watch& watch = watches_[left.name];
+      log(left.name, present.contains(left.name) ? watch.region_replaced(look) : watch.region_gone(look));
+      writer_.add_sighting(left.name, {look.now.utc, look.sighting().account});
     }
     for (auto& [name, watch] : watches_) {
-      seen_before_.erase(name);
       if (!present.contains(name)) log(name, watch.found_gone(utc_now()));
     }
-    // If the guest comes back, a new watch would know only what the disk has taken.
-    std::erase_if(watches_, [&](const auto& watch) {
-      return !present.contains(watch.first) && !writer_.holds(monitor::log_folder(logs_, watch.first));
-    });
-    for (const GuestView& guest : guests)
-      look_at(guest, guest.deleted ? &IncidentWatch::observe_deleted : &IncidentWatch::observe);
+    std::erase_if(watches_, [&](const auto& watch) { return !present.contains(watch.first); });
 
-    // Before the roll call, which tells the next daemon that all up to now is accounted for.
-    backlog_.forget_if([&](const std::string& name) {
-      return !inherited_.contains(name) && !held_.contains(name) &&
-             !writer_.holds(monitor::log_folder(logs_, name));
-    });
-    backlog_.keep();
-
-    RollCall::Guests synced;
-    for (const auto& [name, watch] : watches_) {
-      if (const auto& last = watch.last_synced()) synced[name] = *last;
-    }
-    // The last daemon's stands until the logs have been read.
-    roll_call_.keep(seen_before_.empty() ? synced : seen_before_,
-                    seen_before_.empty() ? utc_now() : seen_before_.begin()->second.utc);
+    if (!tidying_.valid())
+      tidying_ = platform::run_detached([logs = logs_, present] { return tidy_logs(logs, present); });
+    has_tidied_ |= tidying_.valid();
   }
 
-  void log(const std::string& guest, const std::vector<monitor::Incident>& incidents) {
-    for (const auto& incident : incidents) {
-      const Nanos logged = writer_.add(monitor::log_folder(logs_, guest), describe(incident));
-      if (const auto coverage = coverages_.find(guest); coverage != coverages_.end())
-        coverage->second.logged(logged);
-    }
-    backlog_.add(guest, incidents);
-  }
-
-  void look_at(const GuestView& guest, decltype(&IncidentWatch::observe) way) {
-    // The report's own dates say all that is needed here, so no heartbeat is waited for.
-    const auto& region = guest.region->as<transport::GuestRegion>();
-    const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
-    const Nanos monotonic = read_clock(CLOCK_MONOTONIC);
-    const monitor::Look look{way, monitor::condition_of(region, false, now.reference), now};
-    const auto watch = watches_.find(guest.name);
-    if (watch == watches_.end()) return backlog_.add(guest.name, held_[guest.name].add(look));
-    log(guest.name, look.show_to(watch->second));
-    cover(guest.name, look, monotonic);
-  }
-
-  void cover(const std::string& guest, const monitor::Look& look, Nanos monotonic) {
-    const auto& report = look.condition.report;
-    if (look.way != &IncidentWatch::observe || (report && report->contested != 0)) {
-      coverages_.erase(guest);
-    } else if (report) {
-      const bool synced = look.condition.may_be_synced() && report->time <= look.now.reference;
-      if (const auto stretch = coverages_[guest].look({look.now.utc, monotonic}, *report, synced))
-        writer_.cover(monitor::coverage_file(monitor::log_folder(logs_, guest)), *stretch);
-    }
-  }
-
-  void admit(const std::set<std::string>& present) {
-    std::vector<std::string> newcomers;
-    std::ranges::copy_if(present, std::back_inserter(newcomers),
-                         [&](const std::string& name) { return !watches_.contains(name); });
-    for (const auto& seen : seen_before_) {
-      if (!present.contains(seen.first)) newcomers.push_back(seen.first);
-    }
-    for (const auto& held : held_) {
-      if (!present.contains(held.first)) newcomers.push_back(held.first);
-    }
-    for (const auto& left : inherited_) newcomers.push_back(left.first);
-    if (!resuming_.valid() && (!newcomers.empty() || !has_made_folder_)) {
-      resuming_ = platform::run_detached([logs = logs_, newcomers, present, seen = seen_before_,
-                                          left = inherited_, first = !has_made_folder_] {
-        return resume_watches(logs, newcomers, present, seen, left, first);
-      });
-      has_made_folder_ |= resuming_.valid();
-      constexpr auto kUsualDisk = std::chrono::milliseconds{20};  // Spares the newcomers a period's wait.
-      if (resuming_.valid()) resuming_.wait_for(kUsualDisk);
-    }
-    if (platform::is_ready(resuming_)) {
-      Resumed resumed = resuming_.get();
-      watches_.merge(resumed.watches);
-      for (const auto& [name, incidents] : resumed.unlogged) log(name, incidents);
-      inherited_.clear();
-    }
-    for (auto& [name, watch] : watches_) {
-      if (const auto held = held_.extract(name)) {
-        for (const monitor::Look& look : held.mapped().all()) log(name, look.show_to(watch));
-      }
-    }
+  void log(const std::string& guest, const std::vector<events::Fact>& facts) {
+    for (const events::Fact& fact : facts) writer_.add(guest, describe(fact));
   }
 
   const ServiceContext& context_;
   fs::path logs_;
-  RollCall roll_call_;
-  RollCall::Guests seen_before_;  // By the last daemon, and not yet by this one.
-  Backlog backlog_;
-  Backlog::Guests inherited_;      // From the last daemon, until the logs have been read.
+  events::Writer writer_;
+  events::Handover handover_;
+  events::Watches watches_;
   std::vector<GuestView> guests_;  // At the last look.
-  Watches watches_;
-  std::map<std::string, monitor::Coverage> coverages_;
-  std::map<std::string, monitor::HeldLooks> held_;  // For guests that have no watch yet.
-  bool has_made_folder_ = false;                    // The tool takes a missing one for lost logs.
-  std::future<Resumed> resuming_;
-  monitor::EventWriter writer_{kMostBytesForAGuest};
+  std::future<std::vector<std::string>> tidying_;
+  bool has_tidied_ = false;  // The tool takes a missing folder for lost logs.
+  bool has_swept_ = false;
   std::jthread thread_;
 };
 

@@ -68,6 +68,8 @@ class Publisher {
   // again. `region` is empty while the guest has none. True if it had to do any of that. Throws if it cannot,
   // and may be called again.
   bool mend(const std::filesystem::path& region);
+  // For the thread that calls mend().
+  [[nodiscard]] RawTime counter_now() const { return files_->notes.shared.counter.now(); }
 
  private:
   void replace(PageOwner::Found& found);

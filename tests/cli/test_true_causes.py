@@ -1,7 +1,6 @@
 """The host's log gives what really happened, and nothing that did not."""
 
 import json
-import shutil
 import signal
 import time
 import urllib.request
@@ -9,7 +8,7 @@ import urllib.request
 import pytest
 from prerequisites import require_root
 from rig import PREFIX, wait_for
-from test_gaps_in_the_record import boot_as_a_vm, ended, logged, switch_off
+from test_gaps_in_the_record import boot_as_a_vm, ended, logged
 
 
 class Host:
@@ -83,23 +82,6 @@ def test_a_vm_that_the_hook_has_released_has_stopped(plant, host):
     host.region.unlink()
     assert wait_for(host.causes, 20, "line") == ["guest_stopped"]
     assert not host.has_series()
-
-
-def test_a_roll_call_from_before_an_earlier_release_ran_dates_nothing(plant):
-    plant.start_daemon()
-    plant.boot("press")
-    roll = plant.regions / "last-seen"
-    wait_for(lambda: roll.exists() and "press" in roll.read_text(), 20, "roll call")
-    plant.kill(plant.daemon)
-    # All that such a daemon changes here.
-    shutil.copy(plant.regions / "timescale", plant.regions / "new")
-    (plant.regions / "new").rename(plant.regions / "timescale")
-    switch_off(plant)
-    (plant.regions / "guest-press").unlink()
-    plant.start_daemon()
-    wait_for(lambda: "press" not in roll.read_text(), 20, "next roll call")
-    time.sleep(1.5)
-    assert logged(plant) == []
 
 
 def test_a_lower_steering_limit_is_a_change_of_the_reference(plant):

@@ -111,16 +111,23 @@ def test_a_day_or_minute_that_has_begun_is_asked_about_up_to_now(press, side):
 
 
 @pytest.mark.parametrize("side, victim", [("host", "daemon"), ("host", "agent"), ("guest", "agent")])
-def test_the_time_without_a_watcher_is_unknown_for_good(press, side, victim):
+@pytest.mark.parametrize("counts", ["kept", "lost"])
+def test_the_time_without_a_watcher_is_clear_only_if_the_agents_counts_span_it(press, side, victim, counts):
     before = watched_moment(press, side)
+    wait_for(lambda: press.in_guest("press", "now")["holdover_margin_ns"] > 7e9, 60, "margin")
     press.kill(press.daemon if victim == "daemon" else press.agents["press"])
     down = time.time_ns(), time.time_ns()
+    if counts == "lost":
+        press.kill(press.agents["press"])
+        for file in *press.folder.glob("press.clock*"), press.regions / "guest-press":
+            file.unlink()
     if victim == "daemon":
         press.start_daemon()
-    else:
+    if victim == "agent" or counts == "lost":
         press.boot("press")
     watched_moment(press, side)
-    assert_unwatched(press, side, *down)
+    result = ask(press, side, *down, "--json")
+    assert ((result.returncode, result.stdout) == (0, "[]\n")) == (counts == "kept")
     assert ask(press, side, before, before).returncode == 0
 
 

@@ -1,6 +1,6 @@
 # libFuzzer needs clang, so the first test builds the fuzzers in a tree of their own. That tree comes back
 # to this file, and takes the first branch.
-set(fuzzers exchange mailboxes regions server source)
+set(fuzzers events exchange mailboxes regions server source)
 list(TRANSFORM fuzzers APPEND _fuzzer OUTPUT_VARIABLE targets)
 
 if(COTIME_SANITIZE MATCHES fuzzer)
@@ -9,6 +9,7 @@ if(COTIME_SANITIZE MATCHES fuzzer)
     target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_options(${target} PRIVATE -fsanitize=fuzzer)
   endforeach()
+  target_link_libraries(events_fuzzer PRIVATE cotime_events)
   target_link_libraries(exchange_fuzzer PRIVATE cotime_ptp)
   target_link_libraries(mailboxes_fuzzer PRIVATE cotime_store)
   target_link_libraries(regions_fuzzer PRIVATE cotime_host cotime_regions)

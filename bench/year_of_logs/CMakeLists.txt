@@ -1,0 +1,3 @@
+add_executable(bench_year_of_logs main.cpp)
+target_link_libraries(bench_year_of_logs PRIVATE cotime_events)
+set_target_properties(bench_year_of_logs PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

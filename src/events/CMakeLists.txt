@@ -1,0 +1,2 @@
+cotime_library(events cotime_monitor cotime_regions)
+cotime_unity(cotime_events)

@@ -1,0 +1,135 @@
+#include "events/ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace cotime::events {
+namespace {
+
+Nanos length_until(const Incident& incident, Nanos utc) {
+  return std::max(monitor::saturating_difference(HostTime{utc}, HostTime{incident.began_utc}), Nanos::zero());
+}
+
+class Ledger {
+ public:
+  explicit Ledger(std::vector<Incident> standing) : known_(std::move(standing)) {
+    if (known_.size() > kOpenToChange) known_.erase(known_.begin(), known_.end() - kOpenToChange);
+  }
+
+  std::vector<Incident> enter(const Fact& fact) {
+    if (fact.kind == Fact::Kind::kSynced) {
+      end_what_is_open(fact.incident.key, fact.incident.began_utc);
+    } else if (fact.kind == Fact::Kind::kLeft || fact.kind == Fact::Kind::kFoundGone) {
+      add_stop(fact.incident, fact.kind == Fact::Kind::kLeft);
+    } else if (fact.kind == Fact::Kind::kTold || is_news(fact.incident)) {
+      note(fact.incident);
+    }
+    std::erase_if(known_, [](const Incident& incident) { return incident.cause == kWithdrawn; });
+    return std::exchange(news_, {});
+  }
+
+ private:
+  bool is_news(const Incident& presumed) {
+    const Incident* const known = latest(presumed.key);
+    return known == nullptr || (known->length && known->length <= length_until(*known, presumed.began_utc));
+  }
+
+  // What has ended is rewritten only to give a cause that an older daemon had no name for. If it is told
+  // differently in any other way, it is another incident with the same number.
+  void note(Incident incident) {
+    Incident* const known = latest(incident.key);
+    if (known != nullptr && (known->cause == incident.cause || known->cause == kRegionDeleted) &&
+        known->length == incident.length)
+      return;
+    if (known != nullptr &&
+        (!known->length || (known->cause == records::kUnseen && known->length == incident.length))) {
+      if (is_absence(known->cause)) withdraw_what_it_cut_short(*known);
+      incident.key = known->key;
+      *known = incident;
+    } else {
+      incident.key.repeat = known == nullptr ? 0 : known->key.repeat + 1;
+      known_.push_back(incident);
+    }
+    news_.push_back(std::move(incident));
+  }
+
+  // The guest is SYNCED, and its agent has ended all the dropouts that it knows of.
+  void end_what_is_open(const Incident::Key& next, Nanos utc) {
+    const Incident* const presumed = latest(next);
+    // What came before a stop had ended by then, even if nobody saw when.
+    bool before_a_stop = false;
+    for (auto older = known_.rbegin(); older != known_.rend() && !before_a_stop; ++older) {
+      Incident& incident = *older;
+      before_a_stop = is_absence(incident.cause);
+      if (incident.length) continue;
+      if (&incident == presumed) {
+        incident.cause = kWithdrawn;
+        news_.push_back(incident);
+      } else if (incident.key.boot != next.boot || incident.key.number >= next.number) {
+        incident.length = length_until(incident, utc);
+        news_.push_back(incident);
+      }
+    }
+  }
+
+  // Only after a dropout in progress. A guest that was SYNCED has had its stop presumed.
+  void add_stop(Incident stop, bool ends_the_dropout) {
+    const auto last =
+        std::ranges::find_if(known_.rbegin(), known_.rend(), &Incident::Key::is_dropout, &Incident::key);
+    if (last == known_.rend() || last->length || is_absence(last->cause)) return;
+    if (ends_the_dropout) {
+      last->length = length_until(*last, stop.began_utc);
+      news_.push_back(*last);
+    }
+    stop.key = last->key;
+    ++stop.key.repeat;
+    news_.push_back(known_.emplace_back(std::move(stop)));
+  }
+
+  // An earlier repeat that had ended before the stop belongs to another history of the guest, and stays.
+  void withdraw_what_it_cut_short(const Incident& stop) {
+    Incident::Key key = stop.key;
+    --key.repeat;
+    const auto part = std::ranges::find(known_, key, &Incident::key);
+    if (part == known_.end() || (part->length && part->length != length_until(*part, stop.began_utc))) return;
+    part->cause = kWithdrawn;
+    news_.push_back(*part);
+  }
+
+  // Of any repeat.
+  Incident* latest(Incident::Key key) {
+    Incident* found = nullptr;
+    for (Incident& incident : known_) {
+      key.repeat = incident.key.repeat;
+      if (incident.key == key) found = &incident;
+    }
+    return found;
+  }
+
+  std::vector<Incident> known_;  // Oldest first.
+  std::vector<Incident> news_;
+};
+
+}  // namespace
+
+std::vector<Incident> lines_for(std::span<const Fact> facts, const std::vector<Incident>& lines) {
+  // A line has the date of its fact. So the last one shows how far an earlier attempt got.
+  const Nanos last_logged = lines.empty() ? Nanos::min() : lines.back().logged_utc;
+  const auto reached =
+      std::ranges::find(facts, last_logged, [](const Fact& fact) { return fact.incident.logged_utc; });
+  if (reached != facts.end()) facts = {reached, facts.end()};
+
+  Ledger ledger(standing(lines));
+  std::vector<Incident> news;
+  for (const Fact& fact : facts) {
+    // One with no date may have been ended since.
+    if (const Incident& told = fact.incident;
+        told.logged_utc == Nanos{} && !told.length && told.began_utc < last_logged)
+      continue;
+    for (Incident& line : ledger.enter(fact))
+      news.emplace_back(std::move(line)).logged_utc = fact.incident.logged_utc;
+  }
+  return news;
+}
+
+}  // namespace cotime::events

@@ -1,0 +1,295 @@
+#include "events/record.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/errors.h"
+#include "clock/epoch.h"
+#include "events/files.h"
+#include "monitor/condition.h"
+#include "platform/file_facts.h"
+#include "platform/held_folder.h"
+#include "regions/entries.h"
+
+namespace cotime::events {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+// The system clock is slewed by far less between two looks.
+constexpr Nanos kLeastStep = 500ms;
+// A first look may date a stretch back to the look before it. Any earlier step would be unknown.
+constexpr Nanos kFirstReach = 2s;
+
+constexpr std::string_view kRecord = "watched";
+constexpr std::string_view kNamedRecord = "watched-";
+
+// The newest slot is rewritten in place, and none spans two sectors.
+using Slot = transport::Snapshot<Stretch>;
+constexpr off_t kSlot = 64;
+static_assert(sizeof(Slot) == kSlot);
+constexpr off_t kLargestRecord = 4096 * kSlot;
+
+// Two such times can be added.
+bool is_sane(Nanos time) { return time > -Nanos::max() / 2 + 1h && time < Nanos::max() / 2 - 1h; }
+
+Reason reason_of(records::Cause cause) {
+  return static_cast<Reason>(std::min<std::uint64_t>(static_cast<std::uint64_t>(cause),
+                                                     static_cast<std::uint64_t>(Reason::kAgentSilent) - 1));
+}
+
+std::optional<Sighting::Account> account_of(const records::GuestReport& report, const Moment& now) {
+  const bool synced = static_cast<monitor::State>(report.status) == monitor::State::kSynced;
+  if (!now.reference || !is_sane(now.reference->time_since_epoch()) ||
+      !clock::names_timescale(report.epoch, now.timescale) || report.time < HostTime{} ||
+      report.time > *now.reference + kDatingError || (!synced && report.error == kUnbounded) ||
+      report.page_lost != 0 || report.contested != 0)
+    return std::nullopt;
+  // What came before a slow exchange may yet be found wrong.
+  if (report.round_trip > 2 * std::min(report.error, kSyncedLimit) + kSyncedLimit) return std::nullopt;
+
+  const HostTime latest = *now.reference + kDatingError;
+  const auto past = [&](HostTime time, Nanos later = {}) {
+    return std::clamp(HostTime{clamped(Int128{ns(time)} + std::max(later, Nanos{}).count())}, HostTime{},
+                      latest);
+  };
+  Sighting::Account account{
+      .counts = {.run = report.first_agent_id ^ report.epoch,
+                 .wrong_stretches = static_cast<std::uint32_t>(report.wrong.count),
+                 .lapses = static_cast<std::uint32_t>(report.disruptions) +
+                           static_cast<std::uint32_t>(report.outside_synced.count())},
+      .now = *now.reference,
+      .confirmed = std::min(past(report.paired_host), *now.reference),
+      .last_wrong = {past(report.wrong.from), past(report.wrong.until), Reason::kFoundWrong}};
+
+  const std::uint64_t kept = std::min(report.dropouts, report.history.recent.size());
+  const records::Dropout& boot = report.history.numbered(0);
+  if (kept == report.history.recent.size()) {
+    account.synced_from = past(report.history.numbered(report.dropouts - kept + 1).began);
+  } else if (boot.length != kUnbounded) {  // An agent of 0.5.0 does not say.
+    account.synced_from = past(boot.began, boot.length);
+  }
+  for (std::uint64_t age = kept; age-- > 0;) {
+    const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
+    // An agent of 0.5.0 dates a lost page by when it found that, or by the end of the margin.
+    const bool may_be_older =
+        report.consent_keeper != report.agent_id && dropout.cause > records::Cause::kCounterWentBack;
+    const Sighting::Span span{past(dropout.began), past(dropout.began, dropout.length),
+                              reason_of(dropout.cause), may_be_older};
+    if (dropout.length == kUnbounded && age == 0) {
+      account.open_dropout = span;
+    } else {
+      account.dropouts.push_back(span);
+    }
+  }
+  return synced || account.open_dropout ? std::optional{account} : std::nullopt;
+}
+
+// Adds what one account says beyond the record's end.
+class Extension {
+ public:
+  Extension(std::vector<Stretch>& stretches, const Sighting::Account& account, Nanos offset)
+      : stretches_(stretches),
+        account_(account),
+        last_(newest()),
+        offset_(offset),
+        goes_on_(last_.counts.run == account.counts.run ||
+                 (clock::names_timescale(last_.counts.run, account.counts.run) && is_recent())),
+        earliest_(std::min(offset, goes_on_ ? last_.offset : offset) - kDatingError),
+        latest_(std::max(offset, goes_on_ ? last_.offset : offset) + kDatingError),
+        reached_(goes_on_ ? last_.reached : account.now - kFirstReach) {}
+
+  void add_all() {
+    if (latest_ - earliest_ > kLeastStep) {
+      reached_ = account_.now;
+      return add(kDoubted, Reason::kClockStepped, last_.reached + last_.offset, account_.now + last_.offset);
+    }
+    const HostTime start = reached_;
+    const std::uint32_t newly_wrong = account_.counts.wrong_stretches - last_.counts.wrong_stretches;
+    const bool ended_one = !account_.dropouts.empty() && account_.dropouts.back().until > start;
+    // An agent of 0.5.0 that died before its report may have left a dropout uncounted.
+    const bool adds_up = ended_one || account_.open_dropout ||
+                         (account_.counts.lapses == last_.counts.lapses && last_.kind != kOutside);
+    bool has_all = goes_on_ && newly_wrong <= 1 && adds_up;
+
+    for (const Sighting::Span& dropout : account_.dropouts) {
+      if (dropout.until <= reached_) continue;
+      if (has_all && !dropout.may_be_older) add_synced(short_of_wrong(dropout.from));
+      // After a revert to a snapshot, the agent dates its dropout from a time that the record knows better.
+      const HostTime from = std::max(std::exchange(reached_, dropout.until), dropout.from);
+      add(kDropout, dropout.reason, from + earliest_, dropout.until + latest_);
+      // The guest may have been on another host, whose times have only been guessed at.
+      has_all &= is_recent() || dropout.reason != reason_of(records::Cause::kMarker);
+    }
+
+    const auto& open = account_.open_dropout;
+    const HostTime end = open ? std::min(account_.confirmed, short_of_wrong(open->from)) : account_.confirmed;
+    // With nothing to go on from, only a SYNCED that has just begun, and still lasts, is known from its
+    // start.
+    const bool has_just_begun = ended_one || (!goes_on_ && account_.synced_from > start);
+    if (open ? !has_all || open->may_be_older : !has_all && !has_just_begun)
+      reached_ = std::max(reached_, end - 1ns);
+    add_synced(end);
+    if (const auto& wrong = account_.last_wrong; goes_on_ ? newly_wrong > 0 : wrong.until > start)
+      add(kWrong, wrong.reason, wrong.from + earliest_, wrong.until + latest_);
+  }
+
+ private:
+  using enum Stretch::Kind;
+
+  [[nodiscard]] Stretch newest() const { return stretches_.empty() ? Stretch{} : stretches_.back(); }
+  [[nodiscard]] bool is_recent() const { return account_.now - last_.reached < kLongestLag; }
+
+  // So that a record which is cut before the wrong stretch does not call that good.
+  [[nodiscard]] HostTime short_of_wrong(HostTime until) const {
+    const Sighting::Span& wrong = account_.last_wrong;
+    return wrong.until > reached_ ? std::min(until, wrong.from) : until;
+  }
+
+  void add(Stretch::Kind kind, Reason reason, HostTime since, HostTime until) {
+    const Period period{since.time_since_epoch(), until.time_since_epoch()};
+    stretches_.push_back({period, kind, reason, 0, reached_, account_.counts, offset_});
+  }
+
+  void add_synced(HostTime until) {
+    const HostTime from = std::max(reached_, account_.synced_from);
+    if (until < from || until == reached_) return;
+    const Stretch before = newest();
+    const bool follows =
+        clock::names_timescale(before.counts.run, account_.counts.run) && before.reached == from;
+    HostTime since = from + (follows ? earliest_ : latest_);
+    if (follows && before.kind == kDropout) since = HostTime{before.period.until};
+    if (follows && before.kind == kSynced) {
+      since = HostTime{before.period.since};
+      stretches_.pop_back();
+    }
+    reached_ = until;
+    // What follows is dated by another look, and must leave no crack.
+    add(kSynced, Reason::kNone, since, until + earliest_ + kDatingError / 2);
+  }
+
+  std::vector<Stretch>& stretches_;
+  const Sighting::Account& account_;
+  Stretch last_;  // Before this account.
+  Nanos offset_;
+  bool goes_on_;
+  // The system clock went from the last offset to this one at some time. The doubt counts against SYNCED.
+  Nanos earliest_;
+  Nanos latest_;
+  HostTime reached_;
+};
+
+fs::path older_record(const fs::path& file) {
+  return file.parent_path() / ("old-" + file.filename().string());
+}
+
+std::optional<Stretch> stretch_in(const Slot& slot) {
+  const auto stretch = slot.value();
+  const bool sound = stretch && stretch->kind <= Stretch::Kind::kDoubted &&
+                     is_sane(stretch->reached.time_since_epoch()) && is_sane(stretch->offset);
+  return sound ? stretch : std::nullopt;
+}
+
+void extend_file(const fs::path& path, const std::vector<Sighting>& sightings) {
+  platform::Descriptor file = open_log_file(path, O_RDWR);
+  off_t place = platform::facts_of(file).st_size / kSlot * kSlot;
+  std::vector<Stretch> stretches;
+  if (Slot slot; place > 0 && ::pread(file.get(), &slot, kSlot, place - kSlot) == kSlot) {
+    if (const auto last = stretch_in(slot)) stretches.push_back(*last);
+  }
+  place -= std::ssize(stretches) * kSlot;
+  for (const Sighting& sighting : sightings) extend(stretches, sighting);
+
+  if (place >= kLargestRecord) {
+    fs::rename(path, older_record(path));
+    file = open_log_file(path, O_RDWR);
+    place = 0;
+  }
+  std::vector<Slot> slots(stretches.size());
+  std::ranges::transform(stretches, slots.begin(), Slot::of);
+  errno = ENOSPC;  // For a short write.
+  if (::pwrite(file.get(), slots.data(), slots.size() * kSlot, place) != std::ssize(slots) * kSlot)
+    throw_errno("cannot write " + path.string());
+}
+
+}  // namespace
+
+std::string_view name(Reason reason) {
+  constexpr std::array<std::string_view, 6> kNames{"agent_silent", "not_yet_synced", "clock_stepped",
+                                                   "contested",    "found_wrong",    ""};
+  if (reason < Reason::kAgentSilent) return name(static_cast<records::Cause>(reason));
+  return monitor::name_in(kNames, static_cast<int>(reason) - static_cast<int>(Reason::kAgentSilent));
+}
+
+Sighting Sighting::of(const records::GuestReport& report, const Moment& now, Reason presumed) {
+  const bool synced = static_cast<monitor::State>(report.status) == monitor::State::kSynced;
+  const records::Dropout& last = report.history.numbered(report.dropouts);
+  Reason outside = presumed;
+  if (report.contested != 0) {
+    outside = Reason::kContested;
+  } else if (!synced) {
+    outside =
+        report.dropouts > 0 && last.length == kUnbounded ? reason_of(last.cause) : Reason::kNotYetSynced;
+  }
+  return {now.utc, account_of(report, now), outside,
+          static_cast<std::uint32_t>(report.first_agent_id + report.dropouts + (synced ? 1 : 0))};
+}
+
+void extend(std::vector<Stretch>& stretches, const Sighting& sighting) {
+  if (const auto& account = sighting.account) {
+    if (const Nanos offset = sighting.utc - account->now.time_since_epoch(); is_sane(offset))
+      Extension(stretches, *account, offset).add_all();
+  }
+  if (sighting.outside == Reason::kNone) return;
+
+  const auto kind =
+      sighting.outside == Reason::kContested ? Stretch::Kind::kDoubted : Stretch::Kind::kOutside;
+  Stretch next = stretches.empty() ? Stretch{} : stretches.back();
+  if (next.kind == kind && next.reason == sighting.outside && next.dropout == sighting.dropout &&
+      next.period.until <= sighting.utc && next.period.until > sighting.utc - kLongestLag) {
+    stretches.back().period.until = sighting.utc;
+    return;
+  }
+  if (kind == Stretch::Kind::kDoubted) next.counts = {};  // The next report may be the other guest's.
+  stretches.push_back({{sighting.utc, sighting.utc},
+                       kind,
+                       sighting.outside,
+                       sighting.dropout,
+                       next.reached,
+                       next.counts,
+                       next.offset});
+}
+
+fs::path record_file(const fs::path& log, std::string_view guest) {
+  return log / std::string(guest.empty() ? kRecord : kNamedRecord).append(guest);
+}
+
+std::vector<std::string> recorded_guests(const fs::path& log) {
+  std::vector<std::string> guests = names_after(kNamedRecord, log);
+  if (fs::exists(record_file(log))) guests.emplace_back();
+  return guests;
+}
+
+void extend_record(const fs::path& file, const std::vector<Sighting>& sightings) {
+  regions::create_folder(file.parent_path());
+  platform::in_held_folder(file, [&](const fs::path& held) { extend_file(held, sightings); });
+}
+
+std::vector<Stretch> read_record(const fs::path& file) {
+  std::vector<Stretch> stretches;
+  for (const fs::path& path : {older_record(file), file}) {
+    const std::string bytes = contents_of(path);
+    Slot slot;
+    for (std::size_t place = 0; place + sizeof slot <= bytes.size(); place += sizeof slot) {
+      std::memcpy(static_cast<void*>(&slot), &bytes[place], sizeof slot);
+      if (const auto stretch = stretch_in(slot)) stretches.push_back(*stretch);
+    }
+  }
+  return stretches;
+}
+
+}  // namespace cotime::events

@@ -1,0 +1,102 @@
+// The record of a guest: the stretches for which it is known to have been SYNCED, and known not to.
+//
+// A report's counts are cumulative, and it dates its last dropouts. So one report accounts for all the time
+// since the record's end, whichever of the programs were restarted meanwhile. Each stretch notes what the
+// next report is compared with, and so the record needs neither a log nor a living writer.
+//
+// The record can only err by saying too little. That is why it is never flushed.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "events/period.h"
+#include "records/guest_report.h"
+
+namespace cotime::events {
+
+// No record of a guest that is still watched is further behind than this.
+constexpr Nanos kLongestLag = std::chrono::seconds{10};
+
+// Those below these are a records::Cause. The numbers are stored.
+enum class Reason : std::uint16_t {
+  kAgentSilent = 100,
+  kNotYetSynced,
+  kClockStepped,
+  kContested,
+  kFoundWrong,
+  kNone
+};
+[[nodiscard]] std::string_view name(Reason reason);
+
+// What shows whether one report goes on from another.
+struct Counts {
+  std::uint64_t run = 0;  // Its low half names the guest's boot and timescale, and the whole its epoch too.
+  std::uint32_t wrong_stretches = 0;
+  std::uint32_t lapses = 0;  // Changes with its disruptions and with its time outside SYNCED.
+};
+
+// As it is stored, behind a checksum.
+struct Stretch {
+  // kOutside is a dropout whose end was not yet known.
+  enum class Kind : std::uint16_t { kSynced, kDropout, kOutside, kWrong, kDoubted };
+
+  Period period{{}, {}};
+  Kind kind = Kind::kDoubted;
+  Reason reason = Reason::kNone;
+  std::uint32_t dropout = 0;  // Tells one kOutside from another.
+  // The record is complete up to `reached`. These were the counts, and the system clock less the reference.
+  HostTime reached{};
+  Counts counts;
+  Nanos offset{};
+};
+
+// What the record needs of one look at a guest.
+struct Sighting {
+  struct Span {
+    HostTime from{};
+    HostTime until{};
+    Reason reason = Reason::kNone;
+    bool may_be_older = false;
+  };
+  // The agent's account, if its times are on the reference, and an exchange has confirmed them.
+  struct Account {
+    Counts counts;
+    HostTime now{};
+    HostTime confirmed{};        // It speaks up to here.
+    HostTime synced_from{};      // Since then and its first SYNCED, it has had no dropout but...
+    std::vector<Span> dropouts;  // ...these, which have ended.
+    std::optional<Span> open_dropout;
+    Span last_wrong;
+  };
+
+  // `presumed` is why readers have left the SYNCED of this report, if they have.
+  [[nodiscard]] static Sighting of(const records::GuestReport& report, const Moment& now,
+                                   Reason presumed = Reason::kNone);
+
+  Nanos utc{};
+  std::optional<Account> account;
+  Reason outside = Reason::kNone;  // Why the guest is not SYNCED now.
+  std::uint32_t dropout = 0;
+};
+
+// Changes none but the last of `stretches`. No I/O and no clock.
+void extend(std::vector<Stretch>& stretches, const Sighting& sighting);
+
+// Guests that are processes may share a log, and then each has a record under its name.
+[[nodiscard]] std::filesystem::path record_file(const std::filesystem::path& log,
+                                                std::string_view guest = "");
+[[nodiscard]] std::vector<std::string> recorded_guests(const std::filesystem::path& log);
+
+// Throws if the disk fails.
+void extend_record(const std::filesystem::path& file, const std::vector<Sighting>& sightings);
+
+// Oldest first, without the damaged ones. Throws if a file is unreadable.
+[[nodiscard]] std::vector<Stretch> read_record(const std::filesystem::path& file);
+
+}  // namespace cotime::events

@@ -1,0 +1,56 @@
+// Weighs what the records and the logs say of one guest, from any number of hosts. No I/O and no clock.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "events/record.h"
+
+namespace cotime::events {
+
+struct Claim {
+  // Where several overlap, the last of these counts. A doubt also cancels kSynced.
+  enum class Rank : std::uint8_t {
+    kExplained,  // A log says why nothing may be known.
+    kLost,       // Lines of a log are missing.
+    kDoubted,
+    kOutside,
+    // A log's dropout. It may be presumed, or be dated from before a snapshot, so it gives way to proof.
+    kLogged,
+    kSynced,
+    kDropout,
+    kWrong,
+    kLoggedWrong,
+  };
+
+  Period period;
+  Rank rank = Rank::kExplained;
+  std::string cause;
+};
+using Claims = std::vector<Claim>;
+
+[[nodiscard]] Claims claims_of(const std::vector<Stretch>& record);
+
+// The worst of several is the greatest.
+enum class Verdict : std::uint8_t { kGood, kUnknown, kBad };
+[[nodiscard]] std::string_view name(Verdict verdict);
+
+struct Part {
+  Period period;
+  Verdict verdict = Verdict::kUnknown;
+  std::string_view cause;  // Empty if it is good. It lives as long as the claims.
+};
+
+// All of `window`, in order. Neighbours differ.
+[[nodiscard]] std::vector<Part> judge(const Claims& claims, const Period& window);
+
+// The parts of `window` for which the log's lines are not the whole story: they were not watched, or the
+// record has a dropout whose lines are gone. A window with no start begins with the first SYNCED.
+[[nodiscard]] std::vector<Period> unaccounted(Claims claims, Period window);
+
+// False if the guest had yet to come, or had left, for all of `window`.
+[[nodiscard]] bool was_around(const Claims& claims, const Period& window);
+
+}  // namespace cotime::events

@@ -1,0 +1,176 @@
+#include "events/watch.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "records/marking.h"
+
+namespace cotime::events {
+namespace {
+
+using monitor::State;
+using records::GuestReport;
+
+// A clock that is unbounded may be on another timescale. Its times then count back from its report, taken as
+// new, and are put right when the dropout ends.
+Nanos utc_of(HostTime time, const GuestReport& report, const Moment& now) {
+  const bool comparable = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced;
+  const Nanos age =
+      monitor::saturating_difference(comparable ? now.reference.value_or(report.time) : report.time, time);
+  return now.utc - std::max(age, Nanos::zero());  // Whatever the guest says, nothing begins after it is seen.
+}
+
+Incident::Key next_dropout(const GuestReport& report) {
+  return {report.first_agent_id, true, report.dropouts + 1};
+}
+
+// Nobody can tell which of two guests a contested one speaks for.
+const GuestReport* report_in(const Look& look) {
+  const auto& report = look.condition.report;
+  return report && report->contested == 0 ? &*report : nullptr;
+}
+
+}  // namespace
+
+Look Look::at(const transport::GuestRegion& region) {
+  const records::ServedReference reference(region.host_status);
+  const Moment now = Moment::now([&] { return reference.now(); });
+  return {monitor::condition_of(region, false, now.reference), now};
+}
+
+Reason Look::presumed() const {
+  if (!condition.report || static_cast<State>(condition.report->status) != State::kSynced)
+    return Reason::kNone;
+  if (condition.marked || condition.alarmed)
+    return static_cast<Reason>(condition.marked ? records::Cause::kMarker : records::Cause::kReferenceBroke);
+  return now.reference >= condition.report->synced_until ? Reason::kAgentSilent : Reason::kNone;
+}
+
+Sighting Look::sighting(bool region_is_deleted) const {
+  if (!condition.report) return {};
+  const bool is_void = region_is_deleted && condition.alarmed;
+  return Sighting::of(*condition.report, now,
+                      is_void ? static_cast<Reason>(records::Cause::kLostPage) : presumed());
+}
+
+nlohmann::json describe(const Fact& fact) {
+  return {{"kind", fact.kind}, {"incident", describe(fact.incident)}};
+}
+
+// 0.5.0 handed over bare incidents, with no date.
+std::optional<Fact> fact_in(const nlohmann::json& entry) try {
+  auto incident = incident_in(entry.value("incident", entry).dump());
+  if (!incident) return std::nullopt;
+  incident->logged_utc = Nanos{entry.contains("kind") ? entry.at("logged_utc_ns").get<std::int64_t>() : 0};
+  return Fact{entry.value("kind", Fact::Kind::kTold), std::move(*incident)};
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+std::vector<Fact> Watch::observe(const Look& look) {
+  // A blank region is not the one that it was SYNCED in. But one look may come just after a cut, or just
+  // before a running agent's first report in its next region.
+  const bool was_blank = std::exchange(is_blank_, look.condition.state == State::kAbsent);
+  if (was_blank && is_blank_ && last_synced_) return found_gone(look.now.utc, kGuestStopped);
+  const GuestReport* const report = report_in(look);
+  if (report == nullptr) return {};
+  if (last_synced_ && last_synced_->next.boot != report->first_agent_id) end_synced(kGuestRebooted);
+  last_synced_.reset();
+
+  copy(*report, look.now);
+  const Incident::Key next = next_dropout(*report);
+  if (look.condition.may_be_synced()) {
+    facts_.push_back({Fact::Kind::kSynced, {next, "bound_proved", look.now.utc}});
+    last_synced_ = {next, utc_of(report->time, *report, look.now)};
+  } else if (const Reason reason = look.presumed(); reason != Reason::kNone) {
+    facts_.push_back({Fact::Kind::kPresumed,
+                      {next, std::string(name(reason)), utc_of(report->synced_until, *report, look.now)}});
+  }
+  return take_news();
+}
+
+// The agent cannot tell a lost region from a lost page.
+std::vector<Fact> Watch::observe_deleted(const Look& look) {
+  const GuestReport* const report = report_in(look);
+  if (report == nullptr) {
+    end_synced(kRegionDeleted);
+    return take_news();
+  }
+  const auto blame = [&](const Incident::Key& key, HostTime began) {
+    facts_.push_back(
+        {Fact::Kind::kTold, {key, std::string(kRegionDeleted), utc_of(began, *report, look.now)}});
+  };
+  if (const records::Dropout& last = report->history.numbered(report->dropouts);
+      report->dropouts > 0 && last.length == kUnbounded) {
+    blame({report->first_agent_id, true, report->dropouts}, last.began);
+  } else if (static_cast<State>(report->status) == State::kSynced && !look.condition.may_be_synced()) {
+    blame(next_dropout(*report), report->synced_until);
+  }
+  return observe(look);
+}
+
+std::vector<Fact> Watch::region_replaced(const Look& last_words) {
+  copy_last_words(last_words);
+  return take_news();
+}
+
+std::vector<Fact> Watch::region_gone(const Look& last_words) {
+  copy_last_words(last_words);
+  end_synced(kGuestStopped, last_words.now.utc);
+  facts_.push_back({Fact::Kind::kLeft, {{}, std::string(kGuestStopped), last_words.now.utc}});
+  return take_news();
+}
+
+std::vector<Fact> Watch::found_gone(Nanos utc, std::string_view cause) {
+  end_synced(cause);
+  facts_.push_back({Fact::Kind::kFoundGone, {{}, std::string(cause), utc}});
+  return take_news();
+}
+
+// A region that is let go has been made void, so only its report still means anything.
+void Watch::copy_last_words(const Look& last_words) {
+  const GuestReport* const report = report_in(last_words);
+  if (report == nullptr) return;
+  copy(*report, last_words.now);
+  if (static_cast<State>(report->status) == State::kSynced)
+    last_synced_ = {next_dropout(*report), utc_of(report->time, *report, last_words.now)};
+}
+
+void Watch::copy(const GuestReport& report, const Moment& now) {
+  for (std::uint64_t age = std::min(report.dropouts, report.history.recent.size()); age-- > 0;) {
+    const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
+    Incident incident{{report.first_agent_id, true, report.dropouts - age},
+                      std::string(name(dropout.cause)),
+                      utc_of(dropout.began, report, now)};
+    if (dropout.length != kUnbounded) incident.length = std::max(dropout.length, Nanos::zero());
+    facts_.push_back({Fact::Kind::kTold, std::move(incident)});
+  }
+  if (const records::WrongStretches& wrong = report.wrong; wrong.count > 0) {
+    facts_.push_back({Fact::Kind::kTold,
+                      {{report.first_agent_id, false, wrong.count},
+                       std::string(kFoundWrong),
+                       utc_of(wrong.from, report, now),
+                       std::max(monitor::saturating_difference(wrong.until, wrong.from), Nanos::zero())}});
+  }
+}
+
+void Watch::end_synced(std::string_view cause, std::optional<Nanos> utc) {
+  if (const auto last = std::exchange(last_synced_, std::nullopt))
+    facts_.push_back({Fact::Kind::kPresumed, {last->next, std::string(cause), utc.value_or(last->utc)}});
+}
+
+std::vector<Fact> Watch::take_news() {
+  const auto gist = [](const Fact& fact) {
+    return std::tie(fact.kind, fact.incident.key, fact.incident.cause, fact.incident.length);
+  };
+  std::vector<Fact> news;
+  for (const Fact& fact : facts_) {
+    if (std::ranges::find(last_facts_, gist(fact), gist) == last_facts_.end()) news.push_back(fact);
+  }
+  std::swap(facts_, last_facts_);
+  facts_.clear();
+  return news;
+}
+
+}  // namespace cotime::events

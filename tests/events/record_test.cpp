@@ -1,0 +1,273 @@
+#include "events/record.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <functional>
+#include <random>
+
+#include "events/verdict.h"
+#include "support/fake_agent.h"
+#include "support/scratch_folder.h"
+
+namespace cotime::events {
+namespace {
+
+using namespace std::chrono_literals;
+using records::Cause;
+
+// The guest is first SYNCED at second 100.
+struct RecordedGuest {
+  static constexpr std::uint64_t kTimescale = 9;
+
+  RecordedGuest() {
+    report.epoch = kTimescale;
+    report.consent_keeper = report.agent_id;
+    report.history.numbered(0).length = 100s;
+  }
+
+  [[nodiscard]] RecordedGuest twin() const { return *this; }
+
+  // Just after an answered round.
+  Sighting sighting(Nanos time) {
+    report.time = report.paired_host = HostTime{time};
+    return Sighting::of(report, {time + offset, HostTime{time}, kTimescale});
+  }
+  void look(Nanos time) { extend(record, sighting(time)); }
+  void look_with_no_round(Nanos time, Reason presumed = Reason::kNone) {
+    extend(record, Sighting::of(report, {time + offset, HostTime{time}, kTimescale}, presumed));
+  }
+  void drop_out(Nanos began, Nanos length, Cause cause = Cause::kMarker) {
+    report.history.numbered(++report.dropouts) = {cause, HostTime{began}, length};
+    ++report.outside_synced;
+  }
+
+  // Such as "good 100, marker 105": each stretch from second 100 on, with the second at which it begins.
+  [[nodiscard]] std::string story(const Claims& more = {}) const {
+    Claims claims = claims_of(record);
+    claims.insert(claims.end(), more.begin(), more.end());
+    std::string text;
+    for (const auto& [period, verdict, cause] : judge(claims, {100s + kDatingError, 1000s})) {
+      if (period.until - period.since <= kDatingError) continue;
+      text.append(text.empty() ? "" : ", ").append(verdict == Verdict::kGood ? "good" : cause);
+      text += " " + std::to_string(std::chrono::round<std::chrono::seconds>(period.since).count());
+    }
+    return text;
+  }
+
+  records::GuestReport report = synced_report();
+  Nanos offset{};
+  std::vector<Stretch> record;
+};
+
+class RecordTest : public testing::Test, protected RecordedGuest {
+ protected:
+  void SetUp() override {
+    look(100500ms);
+    look(101s);
+  }
+};
+
+TEST_F(RecordTest, OneReportAccountsForAllTheTimeSinceTheLast) {
+  drop_out(150s, 10s, Cause::kAgentDown);
+  drop_out(170s, 5s);
+  report.consent_keeper = ++report.agent_id;
+  look(200s);
+  EXPECT_EQ(story(), "good 100, agent_down 150, good 160, marker 170, good 175, not_watched 200");
+}
+
+TEST_F(RecordTest, ASteadyGuestHasOneStretch) {
+  for (Nanos time = 102s; time < 200s; time += 1s) look(time);
+  EXPECT_EQ(record.size(), 1);
+}
+
+TEST_F(RecordTest, NothingIsGoodBeyondTheLastQuickExchange) {
+  look_with_no_round(110s);
+  report.round_trip = 10us;
+  look(111s);
+  EXPECT_EQ(story(), "good 100, not_watched 101");
+}
+
+TEST_F(RecordTest, AReportThatDoesNotGoOnFromTheLastSaysNothingOfTheTimeBetween) {
+  using Report = records::GuestReport;
+  const std::vector<std::function<void(Report&)>> breaks{
+      [](Report& next) { ++next.first_agent_id; }, [](Report& next) { next.epoch += 1ULL << 32U; },
+      [](Report& next) { ++next.disruptions; }, [](Report& next) { ++next.outside_synced; },
+      [](Report& next) { next.wrong.count += 2; }};
+  for (const auto& happen : breaks) {
+    RecordedGuest guest = twin();
+    happen(guest.report);
+    guest.look(200s);
+    guest.look(210s);
+    EXPECT_EQ(guest.story(), "good 100, not_watched 101, good 200, not_watched 210");
+  }
+}
+
+// That one dates the dropout by when it found the loss, which may be long after the readers did.
+TEST_F(RecordTest, TheTimeBeforeALostPageIsUnknownWithAnAgentOfTheLastRelease) {
+  for (const bool is_old : {false, true}) {
+    RecordedGuest guest = twin();
+    if (is_old) guest.report.consent_keeper = 0;
+    guest.report.epoch += 1ULL << 32U;
+    guest.drop_out(105s, kUnbounded, Cause::kAgentDown);
+    guest.look(106s);
+    guest.report.history.numbered(1).length = 2s;
+    guest.look(109s);
+    EXPECT_EQ(guest.story(), std::string(is_old ? "good 100, not_watched 101" : "good 100") +
+                                 ", agent_down 105, good 107, not_watched 109");
+  }
+}
+
+TEST_F(RecordTest, AReportThatCannotBeTrustedAddsNothingGood) {
+  using Report = records::GuestReport;
+  for (const auto word : {&Report::page_lost, &Report::contested, &Report::epoch}) {
+    RecordedGuest guest = twin();
+    ++(guest.report.*word);
+    guest.look(200s);
+    guest.look(205s);
+    EXPECT_THAT(guest.story(), testing::Not(testing::HasSubstr(", good")));
+    EXPECT_THAT(guest.story(), testing::StartsWith("good 100, not_watched 101"));
+  }
+}
+
+TEST_F(RecordTest, DropoutsThatTheReportNoLongerHoldsLeaveTheirTimeUnknown) {
+  for (int i = 1; i <= 5; ++i) drop_out(100s + i * 10s, 10s);
+  look(200s);
+  EXPECT_EQ(story(), "good 100, not_watched 101, marker 120, good 160, not_watched 200");
+}
+
+TEST_F(RecordTest, AnAgentOfTheLastReleaseIsGoodOnlyFromTheFirstLook) {
+  record.clear();
+  report.history = {};
+  look(101s);
+  look(110s);
+  EXPECT_EQ(story(), "no_record 100, good 101, not_watched 110");
+}
+
+TEST_F(RecordTest, AWrongStretchTakesBackWhatWasGood) {
+  look(120s);
+  report.wrong = {1, HostTime{110s}, HostTime{125s}};
+  look(130s);
+  EXPECT_EQ(story(), "good 100, found_wrong 110, good 125, not_watched 130");
+}
+
+TEST_F(RecordTest, ADropoutThatGoesOnIsBadForAsLongAsItIsWatched) {
+  for (const Nanos time : {131s, 140s, 300s, 305s}) look_with_no_round(time, Reason::kAgentSilent);
+  EXPECT_EQ(
+      story(),
+      "good 100, not_watched 101, agent_silent 131, not_watched 140, agent_silent 300, not_watched 305");
+}
+
+TEST_F(RecordTest, TheHoldoverBeforeADropoutIsGoodOnceAnExchangeHasConfirmedIt) {
+  look_with_no_round(131s, Reason::kAgentSilent);
+  drop_out(130s, 10s, Cause::kAgentDown);
+  look(141s);
+  EXPECT_EQ(story(), "good 100, agent_down 130, good 140, not_watched 141");
+}
+
+TEST_F(RecordTest, ARevertToASnapshotLeavesThePastAsItWas) {
+  look(200s);
+  drop_out(110s, 100s);
+  look(211s);
+  EXPECT_EQ(story({{{110s, 210s}, Claim::Rank::kLogged, "marker"}}),
+            "good 100, marker 200, good 210, not_watched 211");
+}
+
+TEST_F(RecordTest, TimeThatTheSystemClockSkipsIsNotGood) {
+  offset = 500s;
+  look(102s);
+  look(110s);
+  EXPECT_EQ(story(), "good 100, clock_stepped 101, not_watched 102, good 602, not_watched 610");
+}
+
+TEST_F(RecordTest, TimeThatComesTwiceIsGoodOnlyIfNeitherPassSpeaksAgainstIt) {
+  drop_out(160s, 5s);
+  look(200s);
+  offset = -50s;
+  look(201s);
+  drop_out(230s, 5s);
+  look(300s);
+  EXPECT_EQ(
+      story(),
+      "good 100, marker 160, good 165, marker 180, good 185, clock_stepped 200, good 201, not_watched 250");
+}
+
+// Returns when they were, by the system clock.
+std::vector<Period> suffer_faults(RecordedGuest& guest, unsigned seed) {
+  std::mt19937 random(seed);
+  const auto up_to = [&](Nanos most) { return most / 1000 * static_cast<int>(random() % 1000); };
+  const int slew = std::array{-12, -4000, 4000, 12}.at(seed % 4);  // One part in so many.
+  std::vector<Period> dropouts;
+  for (Nanos time = 101s; time < 200s; time += 1ms + up_to(2s)) {
+    guest.offset = time / slew;
+    if (guest.record.empty() || random() % 2 == 0) {
+      guest.look(time);
+      continue;
+    }
+    const Nanos began = std::exchange(time, time + 1us + up_to(random() % 2 == 0 ? 1ms : 1s));
+    dropouts.push_back({began + began / slew, time + time / slew});
+    records::GuestReport& told = guest.report;
+    const auto kind = random() % 6;
+    if (kind == 0 && std::abs(slew) > 12) {  // A first look takes the system clock as it stands.
+      const std::uint64_t boot = told.first_agent_id + 1;
+      told = RecordedGuest().report;
+      told.first_agent_id = boot;
+      told.history.numbered(0).length = time;
+      continue;
+    }
+    const Nanos found = kind < 3 ? (began + time) / 2 : began;
+    if (kind < 3) told.wrong = {told.wrong.count + 1, HostTime{began}, HostTime{found}};
+    guest.drop_out(found, kUnbounded);
+    guest.offset = found / slew;
+    if (random() % 2 == 0) guest.look(found);
+    told.history.numbered(told.dropouts).length = time - found;
+  }
+  return dropouts;
+}
+
+TEST_F(RecordTest, NoFaultIsGoodHoweverTheLooksFallAndTheSystemClockIsSlewed) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    RecordedGuest guest;
+    const std::vector<Period> dropouts = suffer_faults(guest, seed);
+    const Claims claims = claims_of(guest.record);
+    for (const Period& dropout : dropouts) {
+      for (const Part& part : judge(claims, dropout)) ASSERT_NE(part.verdict, Verdict::kGood) << seed;
+    }
+    ASSERT_THAT(guest.story(), testing::HasSubstr("good")) << seed;
+  }
+}
+
+TEST_F(RecordTest, NoChangedByteOrCutMakesTheRecordSayMore) {
+  const ScratchFolder folder;
+  const auto file = record_file(folder.path());
+  extend_record(file, {sighting(101s), sighting(120s)});
+  std::string whole(std::filesystem::file_size(file), '\0');
+  std::ifstream(file).read(whole.data(), std::ssize(whole));
+  ++report.first_agent_id;
+  for (std::size_t place = 0; place < whole.size(); ++place) {
+    std::string changed = whole;
+    changed[place] = static_cast<char>(changed[place] ^ 1);
+    for (const std::string& bytes : {whole.substr(0, place), changed}) {
+      std::ofstream(file) << bytes;
+      extend_record(file, {sighting(130s), sighting(140s)});
+      record = read_record(file);
+      ASSERT_EQ(story(), "no_record 100, good 130, not_watched 140");
+    }
+  }
+}
+
+TEST_F(RecordTest, RotationKeepsTheNewestStretchesAndLosesNoneBetweenThem) {
+  const ScratchFolder folder;
+  const auto file = record_file(folder.path());
+  for (Nanos time = 102s; time <= 6000s; time += 1s) {
+    drop_out(time - 500ms, 1ms);
+    extend_record(file, {sighting(time)});
+  }
+  const Claims kept = claims_of(read_record(file));
+  EXPECT_THAT(kept.size(), testing::AllOf(testing::Ge(4096), testing::Le(8200)));
+  EXPECT_EQ(judge(kept, {200s, 300s}).at(0).cause, "no_record");
+  for (const Part& part : judge(kept, {4000s, 5999s})) ASSERT_NE(part.verdict, Verdict::kUnknown);
+}
+
+}  // namespace
+}  // namespace cotime::events

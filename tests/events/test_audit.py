@@ -1,0 +1,146 @@
+"""`cotime audit` on real programs, and on what earlier releases stored."""
+
+import json
+import shutil
+import subprocess
+import time
+from datetime import datetime, timezone
+from itertools import pairwise
+
+import pytest
+from plant import Plant
+from rig import PREFIX, SOURCE, cotime, wait_for
+
+SECOND = 10**9
+EXIT_CODES = {"good": 0, "bad": 1, "unknown": 3}
+
+
+def text_of(moment):
+    return f"{datetime.fromtimestamp(moment // SECOND, timezone.utc):%FT%T}.{moment % SECOND:09}Z"
+
+
+def audit(since, until, *place):
+    """The one guest's answer, once it is seen to cover the window and to fit the exit code."""
+    result = subprocess.run([PREFIX / "bin/cotime", "audit", *place, "--since", text_of(since), "--until",
+                             text_of(until), "--json"], stdout=subprocess.PIPE, check=False)
+    answer = json.loads(result.stdout)
+    [guest] = answer["guests"]
+    stretches = guest["stretches"]
+    assert result.returncode == EXIT_CODES[answer["verdict"]] == EXIT_CODES[guest["verdict"]]
+    assert (stretches[0]["since_utc_ns"], stretches[-1]["until_utc_ns"]) == (since, until)
+    assert all(one["until_utc_ns"] + 1 == other["since_utc_ns"] for one, other in pairwise(stretches))
+    assert sum(guest[f"{verdict}_ns"] for verdict in EXIT_CODES) == until - since + 1
+    return guest
+
+
+def story(since, until, *place):
+    return [(stretch["verdict"], stretch["cause"]) for stretch in audit(since, until, *place)["stretches"]]
+
+
+def good_moment(*places):
+    def is_good():
+        now = time.time_ns()
+        return all(story(now, now, *place) == [("good", None)] for place in places) and now
+
+    return wait_for(is_good, 60, "good moment")
+
+
+def places_of(plant):
+    plant.wait_for_logs()
+    wait_for((plant.folder / "press/events.jsonl").exists, 20, "log")
+    return [("--regions", plant.regions), ("--state", plant.folder / "host", "press"),
+            ("--clock", plant.clock("press")), ("--state", plant.folder / "press")]
+
+
+def second_host(plant):
+    """It runs the same guests, with the same clock pages and state folders."""
+    other = Plant(plant.folder, plant.regions / "other")
+    other.processes, other.agents, other.agent_flags = plant.processes, plant.agents, plant.agent_flags
+    return other
+
+
+@pytest.fixture
+def press(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    return plant
+
+
+def test_the_host_and_the_guest_say_good_bad_and_unknown_alike(press):
+    places = places_of(press)
+    before = good_moment(*places)
+    press.on_host("mark", "press")
+    after = good_moment(*places)
+    for place in places:
+        assert story(before, after, *place) == [("good", None), ("bad", "marker"), ("good", None)]
+        assert story(before - 7200 * SECOND, before - 3600 * SECOND, *place) == [("unknown", "no_record")]
+        assert story(after + 3600 * SECOND, after + 7200 * SECOND, *place) == [("unknown", "future")]
+        assert audit(after, after + 3600 * SECOND, *place)["verdict"] == "unknown"
+        text = cotime("audit", *place, "--since", "1h", "--until", text_of(after), expect=1).stdout
+        assert "marker: the hypervisor marked" in text and text.splitlines()[-1].startswith("bad: ")
+
+
+def test_a_host_is_good_only_if_each_of_its_guests_is(press):
+    since = text_of(good_moment(places_of(press)[0]))
+    assert press.on_host("audit", "--since", since)["verdict"] == "good"
+    press.on_host("provision", "lathe")
+    guests = press.on_host("audit", "--since", since, expect=3)["guests"]
+    assert {guest["guest"]: guest["verdict"] for guest in guests} == {"lathe": "unknown", "press": "good"}
+    assert "lathe  unknown" in cotime("audit", "--regions", press.regions, "--since", since, expect=3).stdout
+    assert press.on_host("audit", "mill", "--since", since, expect=3)["verdict"] == "unknown"
+
+
+def test_a_dropout_that_goes_on_is_bad(plant, short_holdover):
+    def is_bad(place):
+        now = time.time_ns()
+        return audit(now, now, *place)["verdict"] == "bad"
+
+    plant.start_daemon()
+    plant.boot("press")
+    regions, hosts_state, *in_guest = places = places_of(plant)
+    good_moment(*places)
+    plant.kill(plant.daemon)
+    plant.wait_until_readers_hold_over("press")
+    for place in regions, *in_guest:
+        wait_for(lambda place=place: is_bad(place), 30, "bad moment")
+    now = time.time_ns()
+    assert audit(now, now, *hosts_state)["verdict"] == "unknown"
+
+
+def test_a_guest_is_followed_from_one_host_to_another(press):
+    first, second = ("--state", press.folder / "host"), ("--state", press.folder / "other")
+    other = second_host(press)
+    other.start_daemon(state=second[1])
+    press.wait_for_logs()
+    other.wait_for_logs()
+    before = good_moment(first)
+    press.kill(press.agents["press"])
+    (press.regions / "guest-press").unlink()
+    between = time.time_ns()
+    other.boot("press")
+    after = good_moment(second)
+
+    both = "press", *first, *second
+    assert audit(after, after, "press", *first)["verdict"] != "good"
+    assert audit(before, before, "press", *second)["verdict"] != "good"
+    whole = story(before, after, *both)
+    assert whole[0] == whole[-1] == ("good", None)
+    assert audit(between, between, *both)["verdict"] != "good"
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("machine", ["host", "guest"])
+def test_an_earlier_releases_log_gives_its_dropouts_and_nothing_good(release, machine, tmp_path):
+    stored = SOURCE / f"tests/packaging/fixtures/stored-by-{release}" / machine
+    told = story(0, 4 * 10**18, "--state", shutil.copytree(stored, tmp_path / machine))
+    assert ("bad", "marker") in told and ("good", None) not in told
+    assert told[0][0] == told[-1][0] == "unknown"
+
+
+def test_a_question_that_makes_no_sense_is_refused(tmp_path):
+    (tmp_path / "events").mkdir()
+    for words in ([], ["--since", "soon"], ["--since", "1h", "--until", "2h"],
+                  ["--since", "1h", "--state", tmp_path / "missing"],
+                  ["--since", "1h", "--state", tmp_path, "--regions", tmp_path]):
+        assert cotime("audit", "--state", tmp_path, *words, expect=2).stdout == ""
+    assert "no_record" in cotime("audit", "--state", tmp_path, "--since", "1h", expect=3).stdout

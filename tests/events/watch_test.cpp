@@ -1,0 +1,228 @@
+#include "events/watch.h"
+
+#include <gmock/gmock.h>
+
+#include "events/ledger.h"
+#include "support/fake_agent.h"
+
+namespace cotime::events {
+namespace {
+
+using namespace std::chrono_literals;
+using records::Cause;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Nanos kUtcOffset = 1'000'000s;
+
+// The guest's report is SYNCED until second 30.
+class WatchTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_THAT(look(1s), IsEmpty()); }
+
+  // What stands in the log after a look at that time, as "cause from+length" in seconds.
+  std::vector<std::string> look(Nanos time) {
+    region->report.write(report);
+    const Moment now{time + kUtcOffset, HostTime{time}};
+    return log(watch.observe({monitor::condition_of(*region, false, now.reference), now}));
+  }
+
+  std::vector<std::string> look_at_blank(Nanos time) {
+    return log(watch.observe({{}, {time + kUtcOffset, HostTime{time}}}));
+  }
+
+  std::vector<std::string> log(const std::vector<Fact>& learned) {
+    for (Fact fact : learned) {
+      fact.incident.logged_utc = kUtcOffset + 1000s + Nanos{facts.size()};
+      facts.push_back(fact);
+    }
+    const auto news = lines_for(std::span(facts).last(learned.size()), lines);
+    lines.insert(lines.end(), news.begin(), news.end());
+    EXPECT_THAT(lines_for(facts, lines), IsEmpty()) << "a second attempt writes nothing";
+    std::vector<std::string> summaries;
+    for (const Incident& incident : standing(lines)) {
+      summaries.push_back(incident.cause + " " + std::to_string((incident.began_utc - kUtcOffset) / 1s) +
+                          "+" + (incident.length ? std::to_string(*incident.length / 1s) : ""));
+    }
+    return summaries;
+  }
+
+  void recover(Cause cause, Nanos began, Nanos length) {
+    report.history.numbered(++report.dropouts) = {cause, HostTime{began}, length};
+    report.synced_until = HostTime{began + length + 30s};
+  }
+
+  std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
+  records::GuestReport report = synced_report();
+  Watch watch;
+  std::vector<Fact> facts;
+  std::vector<Incident> lines;
+};
+
+TEST_F(WatchTest, ADropoutBetweenTwoLooksHasItsOwnTimeAndIsWrittenOnce) {
+  recover(Cause::kContradiction, 5s, 2s);
+  EXPECT_THAT(look(10s), ElementsAre("contradiction 5+2"));
+  look(11s);
+  EXPECT_EQ(lines.size(), 1);
+}
+
+TEST_F(WatchTest, ADeadAgentsGuestDropsOutWhenItsMarginEndsAndOnlyOnce) {
+  EXPECT_THAT(look(29s), IsEmpty());
+  EXPECT_THAT(look(35s), ElementsAre("agent_silent 30+"));
+  recover(Cause::kAgentDown, 30s, 20s);
+  EXPECT_THAT(look(51s), ElementsAre("agent_down 30+20"));
+}
+
+TEST_F(WatchTest, AMarkerEndsSyncedWithoutTheAgent) {
+  ++region->host_status.marker;
+  EXPECT_THAT(look(5s), ElementsAre("marker 5+"));
+}
+
+TEST_F(WatchTest, APresumptionIsWithdrawnIfOnlyTheReportWasLate) {
+  look(31s);
+  report.synced_until = HostTime{60s};
+  EXPECT_THAT(look(32s), IsEmpty());
+  EXPECT_THAT(look(61s), ElementsAre("agent_silent 60+"));
+}
+
+TEST_F(WatchTest, ANewDaemonGoesOnFromTheLog) {
+  recover(Cause::kMarker, 2s, 1s);
+  look(40s);
+  ASSERT_EQ(lines.size(), 2);
+  watch = Watch();
+  look(41s);
+  EXPECT_EQ(lines.size(), 2);
+}
+
+TEST_F(WatchTest, DropoutsThatNoDaemonSawAreCounted) {
+  for (int i = 1; i <= 7; ++i) recover(Cause::kDaemonSilent, i * 2s, 1s);
+  EXPECT_EQ(look(20s).size(), 4);
+  count_gaps(lines);
+  EXPECT_EQ(lines.at(0).missed, 3);
+  EXPECT_EQ(lines.at(1).missed, 0);
+}
+
+TEST_F(WatchTest, ARebootWithinTheMarginIsADropoutToo) {
+  report.first_agent_id = 2;
+  report.status = 0;
+  EXPECT_THAT(look(9s), ElementsAre("guest_rebooted 0+"));
+  report.status = 2;
+  EXPECT_THAT(look(11s), ElementsAre("guest_rebooted 0+11"));
+}
+
+TEST_F(WatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {
+  EXPECT_THAT(log(watch.region_gone({{}, {kUtcOffset + 2s}})), ElementsAre("guest_stopped 2+"));
+  watch = Watch();
+  recover(Cause::kMarker, 1s, 100s);
+  EXPECT_THAT(look(102s), ElementsAre("marker 1+100"));
+}
+
+TEST_F(WatchTest, AGuestWhoseNextRegionStaysBlankHasStopped) {
+  EXPECT_THAT(watch.region_replaced({{.report = report}, {kUtcOffset + 2s, HostTime{2s}}}), IsEmpty());
+  EXPECT_THAT(look_at_blank(2s), IsEmpty());
+  EXPECT_THAT(look_at_blank(3s), ElementsAre("guest_stopped 0+"));
+  look_at_blank(4s);
+  EXPECT_EQ(lines.size(), 1);
+  report.first_agent_id = 2;
+  EXPECT_THAT(look(20s), ElementsAre("guest_stopped 0+20"));
+}
+
+TEST_F(WatchTest, ANewDaemonLogsARelaunchBeforeAnyAgentReports) {
+  watch = Watch(watch.last_synced());
+  look_at_blank(5s);
+  EXPECT_THAT(look_at_blank(6s), ElementsAre("guest_stopped 0+"));
+  recover(Cause::kMarker, 1s, 10s);
+  EXPECT_THAT(look(12s), ElementsAre("marker 1+10"));
+}
+
+TEST_F(WatchTest, ARegionThatHasJustBeenCutShortIsNoStop) {
+  look_at_blank(2s);
+  look(3s);
+  EXPECT_THAT(look_at_blank(4s), IsEmpty());
+  EXPECT_THAT(log(watch.observe_deleted({{}, {kUtcOffset + 5s}})), ElementsAre("region_deleted 0+"));
+}
+
+TEST_F(WatchTest, ADropoutEndsWhenItsGuestLeaves) {
+  look(35s);
+  EXPECT_THAT(log(watch.region_gone({{.report = report}, {kUtcOffset + 40s}})),
+              ElementsAre("agent_silent 30+10", "guest_stopped 40+"));
+  watch = Watch();
+  const std::size_t written = lines.size();
+  log(watch.found_gone(kUtcOffset + 50s));
+  EXPECT_EQ(lines.size(), written);
+  report.first_agent_id = 2;
+  report.synced_until = HostTime{130s};
+  EXPECT_THAT(look(100s), ElementsAre("agent_silent 30+10", "guest_stopped 40+60"));
+}
+
+TEST_F(WatchTest, ADropoutWhoseGuestLeftUnseenGetsNoLengthFromTheNextBoot) {
+  look(35s);
+  watch = Watch();
+  EXPECT_THAT(log(watch.found_gone(kUtcOffset + 50s)), ElementsAre("agent_silent 30+", "guest_missing 50+"));
+  report.first_agent_id = 2;
+  report.synced_until = HostTime{130s};
+  look(100s);
+  EXPECT_THAT(look(101s), ElementsAre("agent_silent 30+", "guest_missing 50+50"));
+}
+
+TEST_F(WatchTest, AGuestThatIsSavedInADropoutAndRestoredHasOneDropout) {
+  look(35s);
+  log(watch.region_gone({{.report = report}, {kUtcOffset + 40s}}));
+  watch = Watch();
+  EXPECT_THAT(look(50s), ElementsAre("agent_silent 30+10", "guest_stopped 40+"));
+  report.status = 1;
+  report.history.numbered(++report.dropouts) = {Cause::kAgentHeldUp, HostTime{30s}, kUnbounded};
+  EXPECT_THAT(look(51s), ElementsAre("agent_held_up 30+"));
+  log(watch.found_gone(kUtcOffset + 60s));
+  report = synced_report();
+  recover(Cause::kAgentHeldUp, 30s, 70s);
+  EXPECT_THAT(look(102s), ElementsAre("agent_held_up 30+70"));
+}
+
+TEST_F(WatchTest, AStopAfterARevertTakesNoEarlierHistoryWithIt) {
+  const records::GuestReport saved = report;
+  recover(Cause::kContradiction, 5s, 2s);
+  look(10s);
+  report = saved;
+  log(watch.region_gone({{.report = report}, {kUtcOffset + 12s}}));
+  recover(Cause::kMarker, 11s, 10s);
+  EXPECT_THAT(look(22s), ElementsAre("contradiction 5+2", "marker 11+10"));
+}
+
+TEST_F(WatchTest, AFaultJustBeforeAStopIsNoPartOfThePlan) {
+  recover(Cause::kUnmarkedPause, 2s, 1s);
+  report.wrong = {1, HostTime{1s}, HostTime{2s}};
+  EXPECT_THAT(log(watch.region_gone({{.report = report}, {kUtcOffset + 4s, HostTime{4s}}})),
+              ElementsAre("unmarked_pause 2+1", "found_wrong 1+1", "guest_stopped 4+"));
+}
+
+TEST_F(WatchTest, ACauseThatAnOlderDaemonHadNoNameForIsNamedInItsPlace) {
+  lines.push_back({{report.first_agent_id, true, 1}, "unseen", kUtcOffset + 5s, 2s});
+  watch = Watch();
+  recover(Cause::kLostPage, 5s, 2s);
+  EXPECT_THAT(look(10s), ElementsAre("lost_page 5+2"));
+}
+
+TEST_F(WatchTest, NothingBeginsAfterItIsSeen) {
+  recover(Cause::kContradiction, 1000h, -2s);
+  EXPECT_THAT(look(10s), ElementsAre("contradiction 10+0"));
+}
+
+TEST_F(WatchTest, AGuestThatGoesBackToASnapshotErasesNoHistory) {
+  const records::GuestReport saved = report;
+  recover(Cause::kContradiction, 5s, 2s);
+  look(10s);
+  report = saved;
+  recover(Cause::kMarker, 1s, 20s);
+  EXPECT_THAT(look(22s), ElementsAre("contradiction 5+2", "marker 1+20"));
+  look(23s);
+  EXPECT_EQ(lines.size(), 2);
+}
+
+TEST_F(WatchTest, AStretchThatWasFoundWrongIsListed) {
+  report.wrong = {1, HostTime{3s}, HostTime{5s}};
+  EXPECT_THAT(look(6s), ElementsAre("found_wrong 3+2"));
+}
+
+}  // namespace
+}  // namespace cotime::events
