@@ -66,6 +66,10 @@ bool Precedence::goes_on(HostTime now) {
   return brief_ ? gave_way_ == turn_began_ : std::chrono::abs(now - turn_began_) < kLongestTurn;
 }
 
+HostTime Precedence::turn_ends() const {
+  return raised() && !brief_ ? turn_began_ + kLongestTurn : HostTime{};
+}
+
 HostTime Precedence::end_turn(HostTime now) {
   if (!raised()) return now;
   if (answers_call_) {

@@ -31,6 +31,8 @@ class Precedence {
   bool begin_turn(HostTime now, bool kept_waiting = false);
   // Call it every few microseconds of a turn. False once the turn must end.
   bool goes_on(HostTime now);
+  // At the latest. Zero if the turn is brief, or has no limit.
+  [[nodiscard]] HostTime turn_ends() const;
   // Gives the earliest time at which the next may begin, but for a call.
   [[nodiscard]] HostTime end_turn(HostTime now);
 

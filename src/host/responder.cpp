@@ -136,6 +136,7 @@ HostTime Responder::attend(const std::stop_token& stop) {
   // Only one listens at a time: a second would slow every crossing, and spend CPU time for nothing.
   bool relieved = !polls && one_listens(kResponders, house_kept_);
   if (!relieved) {
+    crew_.relief_due = precedence_.turn_ends();
     server_.begin_sweep();
     longest_linger_ = expect(house_kept_, true).longest_linger(house_kept_);
   }
@@ -147,8 +148,8 @@ HostTime Responder::attend(const std::stop_token& stop) {
       fine = keep_house();
     }
     const rounds::Schedule schedule = expect(now, !relieved);
-    if (relieved) return next_turn(now + kStandBy, schedule, kStandBy);
-    if (!precedence_.goes_on(now)) return next_turn(now, schedule, kStandBy);
+    if (relieved) return stand_by(now, schedule);
+    if (!precedence_.goes_on(now)) return server_.holds_request() ? now : next_turn(now, schedule, kStandBy);
     longest_linger_ = schedule.longest_linger(now);
     if (!has_finished(now)) continue;
     if (polls ? schedule.guests == 0 : !schedule.listens(now))
@@ -238,6 +239,13 @@ rounds::Schedule Responder::expect(HostTime now, bool listens) {
   const bool all = ticked || crew_.options.mode == Mode::kPoll;
   return {.appointments = server_.ports().expect(now, all ? HostTime::max() : now + kHousePeriod),
           .latency = latency_};
+}
+
+// Every guest that is awake spins through a pause between two turns, so the first to stand by comes back just
+// as the present turn ends.
+HostTime Responder::stand_by(HostTime now, const rounds::Schedule& schedule) {
+  const HostTime relief = crew_.relief_due.exchange({});
+  return relief > now ? relief : next_turn(now + kStandBy, schedule, kStandBy);
 }
 
 HostTime Responder::next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const {

@@ -33,8 +33,9 @@ struct Crew {
   ReferenceStanding standing;
   RequestClaims taken;
   std::array<Post, kResponders> posts;
-  std::atomic<HostTime> published;  // The end of the last tick in which the time was.
-  std::atomic<bool> sweep_owed;     // Of every lane, once in each tick.
+  std::atomic<HostTime> published;   // The end of the last tick in which the time was.
+  std::atomic<HostTime> relief_due;  // When the listener's turn ends, until another undertakes to come then.
+  std::atomic<bool> sweep_owed;      // Of every lane, once in each tick.
   std::atomic<HostTime>
       kept_apart;  // When a guest last went unserved, and even a raised responder had to wait.
   std::atomic<std::size_t> on_different_cores;  // The first so many responders are.
@@ -67,6 +68,7 @@ class Responder {
   [[nodiscard]] bool has_finished(HostTime now);
   [[nodiscard]] bool one_listens(std::size_t among_first, HostTime now) const;
   rounds::Schedule expect(HostTime now, bool listens);
+  [[nodiscard]] HostTime stand_by(HostTime now, const rounds::Schedule& schedule);
   [[nodiscard]] HostTime next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const;
 
   Crew& crew_;

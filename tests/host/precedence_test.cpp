@@ -108,6 +108,15 @@ TEST_F(RaisedResponder, SeesAGroupThroughOnItsEarlierRestButNoMoreHoweverLongTha
   }
 }
 
+TEST_F(RaisedResponder, SaysWhenItMustBeRelieved) {
+  precedence.begin_turn(now);
+  const HostTime end = precedence.turn_ends();
+  EXPECT_TRUE(precedence.goes_on(end - 1us));
+  EXPECT_FALSE(precedence.goes_on(end));
+  precedence.begin_turn(end, true);
+  EXPECT_EQ(precedence.turn_ends(), HostTime{});
+}
+
 TEST_F(RaisedResponder, IsNormalAgainInTimeAndThenNeitherRestsNorCanBeCalled) {
   while (now < kRaisedAt + 1s + 2ms) take_turn(1ms);
   EXPECT_FALSE(precedence.call(now, kHighest));
