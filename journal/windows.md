@@ -116,3 +116,4 @@ A large crowd pays for this with more CPU time. **The last row may flatter the c
 
 A settled round in that crowd costs its agent about 160 µs, half of it spinning, and the daemon 65 µs. At 2,048 rounds a second that is 46% of a core, so 25% cannot be had by better meetings alone.
 After a pause, the traced guest woke 30 to 60 ms late for each of its first rounds, since the cores were full of other agents. Its own rests were the lesser part.
+[Lingering](lingering.md) took up both.
