@@ -22,3 +22,8 @@ target_link_libraries(bridge-probe PRIVATE cotime::cotime cotime_regions nlohman
 target_include_directories(bridge-probe PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 set_target_properties(bridge-probe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 cotime_pytest(bridge_in_vm long PROCESSORS 4)
+
+add_executable(fleet-probe fleet_probe.cpp)
+target_link_libraries(fleet-probe PRIVATE cotime::cotime)
+set_target_properties(fleet-probe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+cotime_pytest(two_hosts long PROCESSORS 4 FIXTURES_REQUIRED packages)
