@@ -136,7 +136,11 @@ void SystemClockWatch::tend() {
   for (; logged_dropouts_ < dropouts.count; ++logged_dropouts_) {
     if (dropouts.count - logged_dropouts_ > dropouts.recent.size()) continue;
     const UtcDropout& dropout = dropouts.numbered(logged_dropouts_ + 1);
-    if (dropout.length == kUnbounded) break;
+    if (dropout.length == kUnbounded) {
+      if (std::exchange(logged_as_open_, dropouts.count) != dropouts.count)
+        spdlog::warn("UTC and TAI have left SYNCED: {}", dropout.cause_name());
+      break;
+    }
     spdlog::warn("UTC and TAI were not SYNCED for {:.3f} s: {}", real(dropout.length) / 1e9,
                  dropout.cause_name());
   }

@@ -59,6 +59,7 @@ class SystemClockWatch {
   UtcDropoutCounter counter_;
   transport::Checksummed<UtcDropouts> utc_dropouts_{};
   std::uint64_t logged_dropouts_ = 0;
+  std::uint64_t logged_as_open_ = 0;
 };
 
 }  // namespace cotime::host
