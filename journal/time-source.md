@@ -41,6 +41,22 @@ Counting in each agent would also see a reading and a translation whose bounds p
 | ptp4l with `clock_servo nullf`, to leave the VM's clock alone | It stayed lost for 25 s with a grandmaster. With the PI servo, the port reaches SLAVE |
 | The first packaged deputy | Always unreachable. It read `time_source = "auto"` as a daemon started by hand does, and asked nobody. Only the test with the real units showed it |
 | ptp4l with its default `sanity_freq_limit`, under emulation | Its port left SLAVE every 1 to 3 s, and the guests showed it. The test passed, in 217 s, but could not tell its own faults from those |
+| The deputy in `system.slice`, on an emulated host whose one CPU was full | Guests first heard from ptp4l 8.9 s after it had locked: the deputy needs about 0.9 s of emulated CPU to start, and `cotime.slice` outweighs it. In that slice, 0.5 s |
+| One CPU for each emulated host, beside a busy loop on every real core | The rounds took 80% of it even with no such loop. ptp4l missed announcements and showed as silent, and guests knew of a loss after 15 s. The hosts now have a second CPU for the rounds |
+
+## Two hosts
+
+`utc_two_hosts` runs the packages beside Debian's ptp4l on two emulated hosts, with two guests each and a third VM as the grandmaster. That appears, dies, returns, is cut off, is mended and is replaced.
+One guest of each host runs a cycle on TAI. The hosts' true offset comes from their TSCs, compared through shared memory. The last four columns are medians over 100 or more common ticks.
+
+| real cores | guests knew after ptp4l | guests apart | hosts apart | difference at a tick | the two bounds |
+|---|---|---|---|---|---|
+| 4, each with a busy loop | 0.06 to 0.59 s | 1,397 µs | 1,370 µs | 25 µs | 583 µs |
+| 4, each with a busy loop | 0.04 to 0.45 s | 5,262 µs | 5,241 µs | 18 µs | 486 µs |
+| 2 | 0.03 to 0.55 s | 360 µs | 359 µs | 1.6 µs | 438 µs |
+| 2 | 0.01 to 0.57 s | 1,462 µs | 1,453 µs | 5.9 µs | 492 µs |
+
+These are the figures of emulation with software timestamps, where no guest is SYNCED. They show that the bounds hold, and nothing of the accuracy on real hardware.
 
 ## What a tester tried
 
