@@ -66,4 +66,9 @@ In one run the dying threads' kernel stacks were sampled every 4 ms. Its 37 deat
 - **No thread was seen in a flush,** though 1.5 GB was written and flushed beside the run. The daemon gives no thread a nice value or `SCHED_IDLE`. The agent has no inotify descriptor.
 - **The order of descriptors decides whether the lock waits too.** A small program with a `flock` and a watch was killed 30 times in each order. With the lock opened first, as in the daemon, the lock was free after at most 27.1 ms and the process gone after 27.2. With the watch opened first, they were 4.1 and 25.8 ms.
 
-Nothing was changed. Another order would not help where a supervisor waits for the process to end, as systemd and the simulator do. For that, the daemon must not be the last holder of a watch.
+Another order would not help where a supervisor waits for the process to end, as systemd and the simulator do. For that, the daemon must not be the last holder of a watch.
+
+So the mover now holds the watch until the daemon has gone. With 80 guests on 5 cores, the latest relaunch of a run fell from 29 to 33 ms to 6 ms, in one short run. The simulator kills the mover too, so it may still wait.
+
+**The second itself is still unexplained.** It did not come in 900 kills on those 5 cores before the change, 64 of them beside 2.5 GB of writes. There the kernel's workers had other cores to run on.
+Both cases came in the first run of a series, so a flush behind a fresh build is a second suspect. The benchmark now prints where the threads wait if a death takes 200 ms.

@@ -11,4 +11,11 @@ With the packaged weight, three runs had no dropout, and every guest was back wi
 **Cause.** Six guests and the daemon share a tenth of a core, and no agent can raise its own vCPU. With no weight, the old daemon's end and the loading of the new one are starved too.
 [The responders' calls and the daemon's head start](../calls.md) reach neither.
 
+A trace on a busy VM gave the sizes. The loops really take 93%, so a normal process gets 0.6% of a core, in slices of 70 µs on cold caches.
+The daemon's end needed 3.5 ms of CPU time, and took 0.4 s. Loading it needed 15 ms before it could take a priority, and took 2.4 s. An own oscillator's margin is 1.6 s at most.
+Only whoever starts the daemon can speed that up, as the packaged weight does.
+
+The weight is not always enough. With loops at 80% on a very busy VM, three runs with it had 2, 0 and 14 dropouts, most of them far from the restart. In a like run, only 3 to 10% of the calls met a guest.
+[Fewer calls and longer ones](../hold-ups.md#what-lost) did no better.
+
 **Test.** tests/sim/live/test_crushed_hosts.py is expected to fail. A wrong reading there is a plain failure.
