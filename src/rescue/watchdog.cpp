@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
 #include "platform/procfs.h"
 #include "platform/scheduling.h"
 
@@ -22,13 +23,24 @@ Pulses* share_pulses() {
   return new (page) Pulses;
 }
 
-// On a crowded machine this process may get its short turns while the agent waits for another core.
+Nanos cpu_time_of(pid_t process) {
+  clockid_t clock{};
+  return ::clock_getcpuclockid(process, &clock) == 0 ? read_clock(clock) : Nanos{};
+}
+
+// On a crowded machine this process may get its short turns while the agent waits for another core. One that
+// spins there mostly waits too. So the excuse ends once the agent has had the CPU time of several starts.
 bool has_stopped(const Pulse& pulse, Nanos patience) {
   const Pulse::Time due = pulse.due();
   if (due > std::chrono::steady_clock::now()) return false;
-  for (int step = 0; step < kSteps && pulse.due() == due; ++step) platform::sleep_for(patience / kSteps);
-  return pulse.due() == due && platform::activity_of(::getppid(), "cotime-guest") != "waits_for_cpu" &&
-         pulse.due() == due;
+  const pid_t agent = ::getppid();
+  const Nanos enough = cpu_time_of(agent) + patience / 10;
+  for (;;) {
+    for (int step = 0; step < kSteps && pulse.due() == due; ++step) platform::sleep_for(patience / kSteps);
+    if (pulse.due() != due || cpu_time_of(agent) >= enough ||
+        platform::activity_of(agent, "cotime-guest") != "waits_for_cpu")
+      return pulse.due() == due;
+  }
 }
 
 // At a stop, once the timing thread has ended, the disk is given over a second for the last calibration and

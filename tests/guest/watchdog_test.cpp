@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -78,6 +79,25 @@ TEST(Watchdog, SparesOneThatWaitsForACoreWhileTheWatchdogHasAnother) {
   }).join();
   ::kill(agent, SIGTERM);
   EXPECT_EQ(fatal_signal(agent), SIGTERM);
+}
+
+TEST(Watchdog, KillsOneThatSpinsOnASmallShareOfItsCore) {
+  const pid_t agent = quiet_fork();
+  if (agent == 0) {
+    Watchdog watchdog(kPatience);
+    platform::prepare_timing_thread(platform::inherited_cores().back());
+    ::prctl(PR_SET_NAME, "cotime-guest");
+    const Companion neighbour("neighbour", SIGKILL, [](pid_t parent, const sigset_t&) {
+      while (::getppid() == parent) {
+      }
+    });
+    ::setpriority(PRIO_PROCESS, 0, 15);  // A thirtieth of the core.
+    watchdog.pulses().main.beat({});
+    while (read_clock(CLOCK_PROCESS_CPUTIME_ID) < kPatience) {
+    }
+    static_cast<void>(::raise(SIGTERM));
+  }
+  EXPECT_EQ(fatal_signal(agent), SIGKILL);
 }
 
 }  // namespace
