@@ -14,7 +14,6 @@ MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adj
 # The agent's services date logs and handovers, pace saves and feed chrony. None of that reaches the estimate.
 SERVICES = ("calibration_keeper", "capture", "chrony_feed", "clock_comparison", "event_log",
             "status_service", "disk_note", "handover_date")
-SUPERVISORS = ("pulse", "rescuer", "watchdog")  # They time the agent's threads, and tell them nothing.
 
 
 def output_of(*command):
@@ -34,7 +33,15 @@ def users_of_machine_clocks(part):
 @pytest.mark.parametrize("part",
                          ["ptp", "sync", "rounds", "transport", "regions", "clock", "publish", "guest"])
 def test_guest_logic_reads_no_clock_of_the_machine(part):
-    assert users_of_machine_clocks(part) <= {*SERVICES, *SUPERVISORS}
+    assert users_of_machine_clocks(part) <= {*SERVICES}
+
+
+def test_nor_do_the_agents_files_that_are_compiled_as_one():
+    """Their object does not say which of them reads a clock, so this has to look at the sources."""
+    reads = re.compile(r"(Steady|_clock)::now|read_clock|utc_now|clock_gettime|gettimeofday|adjtime")
+    users = {file.stem for file in (SOURCES / "guest").iterdir() if reads.search(file.read_text())}
+    assert users
+    assert users <= {*SERVICES}
 
 
 def test_the_search_finds_a_clock_where_there_is_one():
