@@ -55,6 +55,8 @@ Each guest first saves 2 s after its first exchange, for 7.5 ms of CPU. In a boo
 With 512 guests, the agents' other threads peaked at 183, 198 and 194% of a core without turns, and at 124, 131 and 122% with them. The total is no smaller, so the benchmark lets a large crowd settle until its last turn.
 
 In such a boot the watchdog had also killed two agents. It got its short turns on one core while they, as far as we can tell, waited for another. It now spares an agent that has a thread ready to run and gets next to no CPU time.
+The tester of the rescue found that this also spared one that spins on a thirtieth of a core, since each look lasts only 20 ms. So the excuse ends once the agent has used 0.1 s while overdue.
+With the test's patience of 0.2 s, such an agent was still alive after 6 and 18 s. It is now killed after 0.8 to 1.5 s, in eight runs.
 A test that fills only the agent's core shows the old kill. An agent whose main thread waits over a second for a disk is still killed.
 
 ## The small changes
