@@ -93,6 +93,10 @@ events::History Logs::read(const std::string& guest, const events::Question& que
   });
 }
 
+events::History Logs::read_utc(const events::Question& question) const {
+  return from_disk([*this, question] { return utc_history(folder, question); });
+}
+
 void Logs::require_found() const {
   if (is_host && !is_folder(folder))
     throw std::runtime_error("the daemon's logs are not at " + folder.string() +

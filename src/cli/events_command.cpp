@@ -25,6 +25,7 @@ struct EventsArguments {
   std::string at;
   std::int64_t last = 20;
   bool exchanges = false;
+  bool utc = false;
   bool json = false;
 };
 
@@ -108,7 +109,9 @@ int show_events(const Command& command, const EventsArguments& arguments) {
   const Logs logs(command, arguments.subject, arguments.state);
   if (logs.is_host && arguments.exchanges)
     throw BadInput("the exchanges are in the guest's own log; run `cotime events --exchanges` there");
-  events::History history = logs.read(arguments.guest, question);
+  if (arguments.utc && (!logs.is_host || !arguments.guest.empty()))
+    throw BadInput("the dropouts of UTC are a host's; ask there, and name no guest");
+  events::History history = arguments.utc ? logs.read_utc(question) : logs.read(arguments.guest, question);
   if (!arguments.guest.empty() && history.claims.empty())
     throw BadInput("no guest \"" + arguments.guest + "\" has a region or an event log");
 
@@ -126,6 +129,7 @@ int show_events(const Command& command, const EventsArguments& arguments) {
     fmt::print("{}", host_events_text(printable(listed)));
   }
   logs.require_found();
+  if (arguments.utc) return kExitFine;
   if (question.names_a_period()) require_watched(std::move(history.claims), question.window());
   if (logs.is_host && !arguments.json && listed.empty()) {
     fmt::print("{}\n", question.names_a_period()
@@ -150,6 +154,7 @@ void add_events_command(Command& tool) {
       .option("--state", arguments.state, "The daemon's or agent's state folder, if it cannot be asked")
       .option("--last", arguments.last, "How many events to show, or 0 for all")
       .flag("--exchanges", arguments.exchanges, "In a guest, also show the exchanges that led up to each")
+      .flag("--utc", arguments.utc, "On a host, list the dropouts of UTC and TAI instead")
       .json(arguments.json)
       .runs([command, &arguments] { return show_events(command, arguments); });
 }

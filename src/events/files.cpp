@@ -162,7 +162,7 @@ std::vector<std::string> names_after(std::string_view prefix, const fs::path& fo
 fs::path logs_folder(const fs::path& state_or_regions) { return state_or_regions / "events"; }
 
 fs::path log_folder(const fs::path& logs, std::string_view guest) {
-  return logs / std::string(kLogPrefix).append(guest);
+  return logs / (guest.empty() ? "utc" : std::string(kLogPrefix).append(guest));
 }
 
 std::vector<std::string> logged_guests(const fs::path& logs) { return names_after(kLogPrefix, logs); }

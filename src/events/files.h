@@ -32,7 +32,7 @@ void read_back(const std::filesystem::path& folder, const std::function<bool(std
                                                    const std::filesystem::path& folder);
 
 // On a host each guest has a log of its own, so that one which flaps or lies cannot push out another's
-// history.
+// history. The one with no guest's name has the dropouts of UTC, which are the same for all.
 [[nodiscard]] std::filesystem::path logs_folder(const std::filesystem::path& state_or_regions);
 [[nodiscard]] std::filesystem::path log_folder(const std::filesystem::path& logs, std::string_view guest);
 [[nodiscard]] std::vector<std::string> logged_guests(const std::filesystem::path& logs);

@@ -50,7 +50,7 @@ Watches Handover::take_over(Writer& writer) const {
   const json backlog = backlog_.read(date);
   for (const auto& [guest, entries] : backlog.items()) {
     for (const json& entry : entries) {
-      if (const auto fact = fact_in(entry); fact && regions::is_guest_name(guest)) {
+      if (const auto fact = fact_in(entry); fact && (guest.empty() || regions::is_guest_name(guest))) {
         json event = describe(*fact);
         event["logged_utc_ns"] = fact->incident.logged_utc.count();
         writer.add(guest, std::move(event));

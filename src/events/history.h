@@ -38,6 +38,8 @@ struct History {
 [[nodiscard]] History host_history(const std::filesystem::path& logs, const std::filesystem::path& regions,
                                    const std::string& guest, const Question& question);
 
+[[nodiscard]] History utc_history(const std::filesystem::path& logs, const Question& question);
+
 // Of the guest of that `name`, or else of all that share the folder. Throws if it has a daemon's log.
 [[nodiscard]] History guest_history(const std::filesystem::path& state,
                                     const std::optional<std::string>& name, const Question& question);

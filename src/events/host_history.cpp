@@ -142,4 +142,8 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
   return all;
 }
 
+History utc_history(const fs::path& logs, const Question& question) {
+  return {history_of("", log_folder(logs, ""), "", false, question).events};
+}
+
 }  // namespace cotime::events

@@ -14,8 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::steady_clock;
 
-// A write costs as much as several rounds, and a later sighting makes up for those that a crash takes.
-constexpr auto kPaceOfSightings = 3500ms;
 constexpr std::size_t kMostSightings = 32;
 constexpr auto kRest = 2s;          // After a failure.
 constexpr auto kHung = 5s;          // A write that takes longer is a shortfall.
@@ -109,7 +107,7 @@ void Writer::start_batch(bool with_all_sightings) {
   });
   if (!writing_.valid()) return;
   hung_from_ = steady_clock::now() + kHung;
-  if (with_all_sightings) sightings_due_ = steady_clock::now() + kPaceOfSightings;
+  if (with_all_sightings) sightings_due_ = steady_clock::now() + disk_.pace;
   std::erase_if(waiting_.sightings, is_due);
   in_flight_ = std::exchange(waiting_.lines, {});
 }

@@ -23,6 +23,8 @@ class Writer {
   struct Disk {
     std::function<void(const std::string&, const Texts&)> append;  // Throws if it fails.
     std::function<std::filesystem::path(const std::string&)> record_file;
+    // Of sightings with no event. A later one makes up for those that a crash takes.
+    Nanos pace{};
     std::ptrdiff_t most_waiting = 128;  // Of each guest's events.
   };
 

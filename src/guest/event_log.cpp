@@ -16,9 +16,10 @@ constexpr Nanos kFresh = std::chrono::milliseconds{50};
 
 events::Writer::Disk disk_of(const std::filesystem::path& state) {
   constexpr std::size_t kMostBytes = std::size_t{2} << 20;
+  constexpr Nanos kPace = std::chrono::seconds{5};  // A write costs as much as several rounds.
   return {
       [state](const auto& /*guest*/, const auto& lines) { events::append_events(state, lines, kMostBytes); },
-      [state](const auto& guest) { return events::record_file(state, guest); }};
+      [state](const auto& guest) { return events::record_file(state, guest); }, kPace};
 }
 
 class EventLog final : public Service {

@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/random.h"
 #include "events/files.h"
 #include "events/handover.h"
 #include "events/ledger.h"
@@ -23,6 +24,7 @@ namespace fs = std::filesystem;
 
 // A report holds its last few dropouts with their own times, so looking more often would show no more.
 constexpr auto kPeriod = std::chrono::seconds{1};
+constexpr auto kPaceOfRecords = std::chrono::milliseconds{3500};  // Every fourth look.
 constexpr std::size_t kMostBytesForAGuest = std::size_t{256} << 10;
 constexpr std::ptrdiff_t kMostWaitingFacts = 512;  // A dropout gives up to four.
 constexpr std::ptrdiff_t kMostDepartedGuests = 256;
@@ -78,7 +80,7 @@ std::vector<std::string> tidy_logs(const fs::path& logs, const std::set<std::str
 events::Writer::Disk disk_of(const fs::path& logs) {
   return {[logs](const auto& guest, const auto& facts) { log_facts(events::log_folder(logs, guest), facts); },
           [logs](const auto& guest) { return events::record_file(events::log_folder(logs, guest)); },
-          kMostWaitingFacts};
+          kPaceOfRecords, kMostWaitingFacts};
 }
 
 class EventLog final : public Service {
@@ -93,6 +95,8 @@ class EventLog final : public Service {
  private:
   void run(const std::stop_token& stop) {
     watches_ = handover_.take_over(writer_);
+    if (context_.options.steering_limit_ppm > 0)  // The last daemon may have left a dropout of UTC open.
+      log("", {{events::Fact::Kind::kSynced, {{id_, true, 1}, "bound_proved", utc_now()}}});
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stopped;
@@ -140,7 +144,21 @@ class EventLog final : public Service {
       }
       has_swept_ = true;
     }
+    copy_utc_dropouts();
     handover_.keep(watches_, writer_);
+  }
+
+  void copy_utc_dropouts() {
+    const UtcDropouts all = context_.utc_dropouts();
+    const UtcDropouts copied = std::exchange(utc_dropouts_, all);
+    for (std::uint64_t age = std::min(all.count, all.recent.size()); age-- > 0;) {
+      const std::uint64_t number = all.count - age;
+      const UtcDropout& dropout = all.numbered(number);
+      if (number <= copied.count && dropout.length == copied.numbered(number).length) continue;
+      events::Incident incident{{id_, true, number}, std::string(dropout.cause_name()), dropout.began_utc};
+      if (dropout.length != kUnbounded) incident.length = dropout.length;
+      log("", {{events::Fact::Kind::kTold, incident}});
+    }
   }
 
   void follow_guests(const std::vector<GuestView>& before) {
@@ -181,6 +199,8 @@ class EventLog final : public Service {
   std::future<std::vector<std::string>> tidying_;
   bool has_tidied_ = false;  // The tool takes a missing folder for lost logs.
   bool has_swept_ = false;
+  std::uint64_t id_ = random_word();  // Each daemon counts the dropouts of UTC from 1.
+  UtcDropouts utc_dropouts_;
   std::jthread thread_;
 };
 

@@ -1,9 +1,11 @@
 """The logs have each event once, or say that some are missing."""
 
 import json
+import os
 import shutil
+import time
 
-from rig import cotime, wait_for
+from rig import PREFIX, cotime, wait_for
 
 SHORTFALLS_IN_REGION = 2040
 
@@ -64,6 +66,27 @@ def test_a_clean_stop_logs_all_that_has_happened(plant):
         drop_out(plant)
         stop(plant.agents["press"])
     assert sum("length_ns" in event for event in listed(plant.folder / "press")) >= 3
+
+
+def test_each_outage_of_utc_is_logged_once_and_apart_from_the_guests(plant):
+    def outages():
+        return sum(event["cause"] == "utc_daemon_down" and not event["goes_on"]
+                   for event in plant.hosts_log("--utc", "--last", 0))
+
+    def serve():
+        steady = {"LD_PRELOAD": str(PREFIX / "tests/other-host.so"), "OTHER_UTC": f"{noon} 0"}
+        plant.start_daemon("off", "--steering-limit-ppm", 1, env=os.environ | steady)
+        wait_for(plant.clock("press").exists, 20, "clock page")
+
+    noon = 1_909_051_200 * 10**9 - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    plant.start_agent("press")
+    serve()
+    for count in 1, 2:
+        wait_for(lambda: plant.in_guest("press", "now").get("utc_status") == "SYNCED", 20, "UTC")
+        plant.kill(plant.daemon)
+        serve()
+        wait_for(lambda count=count: outages() == count, 20, "line for the outage")
+    assert not any(event["cause"].startswith("utc_") for event in plant.hosts_log())
 
 
 def test_the_next_agent_tells_of_events_that_the_disk_never_took(plant):

@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import subprocess
 import time
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -158,3 +160,27 @@ def test_every_mix_sees_a_pause_and_keeps_what_was_stored(first, then, order, ro
                 assert fields(shown) == fields(saved[guest]) or shown["version"] > saved[guest]["version"]
                 assert shown["notes"] == [], "a copy needed the other"
                 assert machine != guest or shown["started_from"] >= saved[guest]["version"]
+
+
+def test_a_guest_of_the_last_release_is_called_good_only_with_grounds(roots, start, regions, shared):
+    """Its agent dates a page that was lost in its absence by its own return."""
+    def verdict(moment=None):
+        moment = moment or datetime.now(UTC).isoformat()
+        command = [roots["new"] / "usr/bin/cotime", "audit", "press", "--state", shared / "host", "--json",
+                   "--since", moment, "--until", moment]
+        result = subprocess.run(command, env=plant.environment("new"), stdout=subprocess.PIPE, check=False)
+        return json.loads(result.stdout)["verdict"]
+
+    plant = MixedPlant(roots, start, regions, shared, "old")
+    plant.install("host", "new")
+    wait_for(lambda: verdict() == "good", 30, "good moment")
+    plant.programs["press"].kill()
+    plant.programs.pop("press").wait()
+    os.truncate(plant.clock("press"), 0)
+    application = plant.applications.pop(("press", "old"))
+    assert application.watch(0.05)["synced"] == 0
+    without_a_page = datetime.now(UTC).isoformat()
+    application.process.kill()
+    plant.install("press", "old")
+    wait_for(lambda: verdict() == "good", 30, "good moment")
+    assert verdict(without_a_page) != "good"
