@@ -133,9 +133,9 @@ Nanos AgentMachine::choose_period() const {
     while (period > kTick) period /= 2;  // A missed round is made up as soon as the rest allows.
   } else if (auto_rate_ && period >= usual_period_) {
     // In a crowd, a guest with time in hand leaves the cores and the daemon to those that have none. The
-    // period is rounded up, and two of it must fit in that time.
+    // period is rounded up, and many tries must still fit in that time.
     const Nanos spare = synchronizer_.holdover_margin() - sync::kRideThrough;
-    least = std::max(least, std::min({guests() * kRoundCost, spare / 4, kSlowestPeriod}));
+    least = std::max(least, std::min({guests() * kRoundCost, spare / (2 * kTriesInMargin), kSlowestPeriod}));
   }
   while (period < least) period *= 2;
   return period;

@@ -283,7 +283,7 @@ TEST(AgentMachine, DoesNotKeepMissingADaemonThatTakesTurnsOnItsCore) {
 }
 
 TEST(AgentMachine, AGuestThatHasEnteredMakesRoomInACrowdAndCanStillRideOutAnOutage) {
-  for (const std::int64_t guests : {256, 1024}) {
+  for (const std::int64_t guests : {128, 256}) {
     World world(kTick, true);
     world.counter_ahead = 5h;
     world.host.least_period = least_period(static_cast<std::size_t>(guests));
@@ -295,6 +295,15 @@ TEST(AgentMachine, AGuestThatHasEnteredMakesRoomInACrowdAndCanStillRideOutAnOuta
     }
     EXPECT_LT(100 * guests, (world.now - began) / 100us) << guests;
   }
+}
+
+TEST(AgentMachine, AGuestWithAYoungMarginMakesNoRoom) {
+  World world(kTick, true);
+  world.counter_ahead = 5h;
+  world.host.least_period = least_period(480);
+  world.run_until([&](const Tally& tally) { return world.margin() > 550ms || tally.rounds > 1000; });
+  ASSERT_GT(world.margin(), 550ms);
+  EXPECT_LT(world.booking.next_round - world.now, 10ms);
 }
 
 TEST(AgentMachine, AGuestKeepsItsRateIfThatIsSetOrThereIsNoCrowd) {
