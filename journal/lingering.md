@@ -73,3 +73,15 @@ A responder that listens to one core's queue spends as long again. The agents' o
 After a pause of 768 on 6 cores, the last guests waited 100 to 330 ms for a core, more than once. Each agent's other threads used 1 ms just then, nearly as much as all its rounds.
 
 In three runs of 768 or 1,024 guests, some guest left SYNCED. In the two that we looked into, its watchdog had killed an agent while the crowd stored its calibrations. The watchdog has since been changed to spare a starved agent.
+
+## Dropouts in a boot of 768, still open
+
+On 6 cores of the busy VM, one or two guests sometimes enter SYNCED while hundreds of agents are still starting, and leave it 0.4 to 0.7 s later, for 0.2 to 0.5 s.
+We take it that they wait for a core until their young margin runs out, as waits of that length are in other traces. These guests' rounds were not traced.
+
+| | runs with a dropout |
+|---|---|
+| 7a02b92, which admitted guests more slowly | 0 of 1 |
+| just before the lingering | 1 of 3 |
+| making room as soon as two periods fit in the margin beyond 400 ms, as in all the trials above | 3 of 4 |
+| ... only once 16 fit, which we kept | 1 of 4 |
