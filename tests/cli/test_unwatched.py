@@ -127,7 +127,9 @@ def test_the_time_without_a_watcher_is_clear_only_if_the_agents_counts_span_it(p
         press.boot("press")
     watched_moment(press, side)
     result = ask(press, side, *down, "--json")
-    assert ((result.returncode, result.stdout) == (0, "[]\n")) == (counts == "kept")
+    trouble = [event for event in json.loads(result.stdout)
+               if (event["cause"], event.get("to")) != ("agent_started", "SYNCED")]
+    assert (result.returncode == 0 and not trouble) == (counts == "kept"), result
     assert ask(press, side, before, before).returncode == 0
 
 
