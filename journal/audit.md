@@ -28,7 +28,7 @@ tests/events/test_random_faults.py holds the answer against about 2,500 readings
 |---|---|
 | Kills and hangs of either program, markers, pauses and unmarked jumps, with a look of the daemon's after each. 128 rounds a second | 99.69, 99.78, 99.76%; and 99.65, 99.74, 99.73% |
 | The same at the default rate and holdover | 99.65, 99.72%; and 99.61, 99.69% |
-| Those, and reboots, moves, lost files, bursts of eight markers, and power cuts that also cut the records short. No look is waited for | 74, 78, 68%; and 71, 75, 72% |
+| Those, and reboots, moves, lost files, bursts of eight markers, and power cuts that also cut the records short. No look is waited for | 59 to 92%; and 35 to 75% (six runs) |
 
 The last row is low because most of those faults end the watch, or outrun the four dropouts that a report dates. None of these runs called a bad reading good.
 Faults come too often there for a guest to settle at 8 rounds a second. Such a guest loses up to 125 ms before each marker.
