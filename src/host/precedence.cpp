@@ -25,6 +25,9 @@ constexpr Nanos kSwitches{20'000};
 // The mean gap is a quarter longer than this least one, so a controller loses 5% at most.
 constexpr Nanos kBetweenCalls = 16 * (kLongestHold + kSwitches);
 
+// The others still meet the guests on the caller's core.
+constexpr int kAnswersForOneScattered = 3;
+
 // Each change of turns takes a core from some guest in the middle of its round.
 constexpr Nanos kLongestTurn{500'000};
 
@@ -50,6 +53,11 @@ void Precedence::sleep_for(Nanos time) {
   if (time <= Nanos::zero()) return;
   const timespec timeout = to_timespec(time);
   ::syscall(SYS_futex, &called_, FUTEX_WAIT_PRIVATE, 0, &timeout);
+}
+
+void Precedence::scatter_answer() {
+  if (called_ == 0 || ++answers_ % kAnswersForOneScattered != 0) return;
+  platform::sleep_for(rounds::spread_over(2 * kBetweenCalls, answers_ / kAnswersForOneScattered));
 }
 
 bool Precedence::begin_turn(HostTime now, bool kept_waiting) {

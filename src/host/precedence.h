@@ -27,6 +27,8 @@ class Precedence {
 
   // A call ends it.
   void sleep_for(Nanos time);
+  // Puts off some answers to calls, each by another time, so that they fall into the gaps of any core.
+  void scatter_answer();
   // True if the turn answers a call.
   bool begin_turn(HostTime now, bool kept_waiting = false);
   // Call it every few microseconds of a turn. False once the turn must end.
@@ -51,6 +53,7 @@ class Precedence {
   HostTime raised_at_{};
   Nanos raised_for_{};
   HostTime rested_{};  // When it has rested for all its turns.
+  std::uint16_t answers_ = 0;
 
   // Of the present turn.
   bool answers_call_ = false;

@@ -30,6 +30,9 @@ constexpr double kOftenKeptWaiting = 0.25;
 // A guest makes up for a single missed round by itself.
 constexpr Nanos kUnservedTooLong = 2 * kTick;
 
+// Calls reach a guest far sooner, unless no responder has its core.
+constexpr Nanos kOutOfReach = 2 * rounds::kRest;
+
 // The last word of a guest that is paused or dead says nothing of the present.
 constexpr Nanos kWordLasts = std::chrono::milliseconds{200};
 
@@ -65,6 +68,7 @@ Responder::Responder(Crew& crew, std::size_t number, int priority,
 void Responder::run(const std::stop_token& stop) {
   Crew::Post& post = crew_.posts[number_];
   for (HostTime wakes = crew_.reference.now(); !stop.stop_requested();) {
+    if (!due(house_kept_, crew_.out_of_reach, kCallsLast)) precedence_.scatter_answer();
     const HostTime now = crew_.reference.now();
     const Nanos late = std::clamp<Nanos>(now - wakes, {}, kTick);
     const bool called = precedence_.begin_turn(now, late >= kKeptWaiting);
@@ -100,7 +104,13 @@ void Responder::heed_lateness(HostTime now, Nanos late) {
     };
     if (std::ranges::any_of(server_.ports().members(), suffers)) {
       needed = true;
-      if (precedence_.raised() && kept_waiting_ >= kOftenKeptWaiting) crew_.kept_apart = now;
+      if (precedence_.raised() && kept_waiting_ >= kOftenKeptWaiting) {
+        crew_.kept_apart = now;
+        const auto missed = [now](const Port* port) {
+          return goes_unserved(*port->region, now, kOutOfReach);
+        };
+        if (std::ranges::any_of(server_.ports().members(), missed)) crew_.out_of_reach = now;
+      }
     }
   }
   if (needed) precedence_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});

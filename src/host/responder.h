@@ -38,6 +38,7 @@ struct Crew {
   std::atomic<bool> sweep_owed;      // Of every lane, once in each tick.
   std::atomic<HostTime>
       kept_apart;  // When a guest last went unserved, and even a raised responder had to wait.
+  std::atomic<HostTime> out_of_reach;           // When one last stayed so, in spite of the calls.
   std::atomic<std::size_t> on_different_cores;  // The first so many responders are.
 };
 

@@ -41,10 +41,10 @@ def priorities(daemon):
     return {os.sched_getparam(responder).sched_priority for responder in responders_of(daemon)}
 
 
-@pytest.mark.parametrize("oscillator", ["auto", "own"])
-def test_marked_guests_are_back_within_3_s_and_the_daemon_then_gives_up_its_priority(plant, oscillator):
+@pytest.mark.parametrize(("oscillator", "cores"), [("auto", 4), ("own", 4), ("auto", 2)])
+def test_marked_guests_are_back_within_3_s_and_the_daemon_gives_up_its_priority(plant, oscillator, cores):
     require(subprocess.call(["chrt", "-f", "98", "true"]) == 0, "real-time priority")
-    plant.start_daemon(preexec_fn=lambda: os.sched_setaffinity(0, CORES))
+    plant.start_daemon(preexec_fn=lambda: os.sched_setaffinity(0, CORES[:cores]))
     for core in CORES:  # No agent in a VM can raise or move its vCPU.
         plant.boot(f"on{core}", "--oscillator", oscillator, "--rescue-priority", 0,
                    preexec_fn=lambda core=core: os.sched_setaffinity(0, [core]))
