@@ -116,6 +116,8 @@ int audit(const Command& command, const AuditArguments& arguments) {
     print_json(answer);
   } else {
     const json shown = printable(answer.at("guests"));
+    if (guests.size() == 1 && !guests.contains(arguments.guest))
+      fmt::print("Guest {}\n", shown.at(0).at("guest").get<std::string>());
     fmt::print("{}\n{}: {}\n", guests.size() == 1 ? stretches_text(shown.at(0)) : totals_text(shown),
                name(worst), kMeanings.at(static_cast<std::size_t>(worst)));
   }

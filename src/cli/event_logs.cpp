@@ -42,8 +42,10 @@ bool is_folder(const fs::path& path) {
 }
 
 bool has_log(const fs::path& state) {
-  return from_disk(
-      [state] { return fs::exists(state / "events.jsonl") || fs::exists(state / "events.1.jsonl"); });
+  return from_disk([state] {
+    return fs::exists(state / "events.jsonl") || fs::exists(state / "events.1.jsonl") ||
+           !events::recorded_guests(state).empty();
+  });
 }
 
 fs::path agents_state(const fs::path& clock) {

@@ -59,6 +59,24 @@ Nanos start_of(const json& event, Int128 logged) {
   return clamped(std::min(logged - age_of(event) - lead, logged));
 }
 
+// Such a line is dated by the wrong clock, which may have leapt. The record's own date is better.
+Claim::Rank rank_of_wrong_line(const Claims& claims, const Period& found) {
+  const bool is_recorded = std::ranges::any_of(claims, [&](const Claim& claim) {
+    return claim.rank == Claim::Rank::kWrong && claim.period.overlaps(found);
+  });
+  return is_recorded ? Claim::Rank::kLogged : Claim::Rank::kLoggedWrong;
+}
+
+// A log that ends in a dropout says nothing of any later one.
+void explain_until_synced(Claims& claims, Nanos since, const std::string& cause) {
+  Nanos until = Nanos::max();
+  for (const Claim& claim : claims) {
+    if (claim.rank == Claim::Rank::kSynced && claim.period.since > since)
+      until = std::min(until, claim.period.since);
+  }
+  claims.push_back({{since, until}, Claim::Rank::kExplained, cause});
+}
+
 // The time of which each line speaks. One that leaves the guest outside SYNCED speaks until the next SYNCED,
 // and one that tells of lost lines speaks for all the time since the line before it.
 std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::string, Claims>& claims) {
@@ -86,10 +104,12 @@ std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::st
       its_claims.push_back({{periods[i].since, own.until}, Claim::Rank::kLost, "lines_lost"});
     } else if (!guest.open.empty()) {
       its_claims.push_back({{guest.last_round, round}, Claim::Rank::kLogged, guest.cause});
+      its_claims.push_back({{round, own.until}, Claim::Rank::kExplained, guest.cause});
     }
     if (const std::string cause = text_in(event, "cause"); cause == kFoundWrong) {
       const Int128 end = own.since.count() + number_in(event, "length_ns").value_or(0);
-      its_claims.push_back({{own.since, clamped(std::min(end, *date))}, Claim::Rank::kLoggedWrong, cause});
+      const Claim::Rank rank = rank_of_wrong_line(its_claims, {round, own.until});
+      its_claims.push_back({{own.since, clamped(std::min(end, *date))}, rank, cause});
     } else if (!synced) {
       if (event.contains("began_ns")) guest.cause = cause;
       its_claims.push_back({{own.since, round}, Claim::Rank::kLogged, guest.cause});
@@ -103,6 +123,9 @@ std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::st
     for (Thread* const ended : {&guest, &guests[""]}) {
       for (const std::size_t line : std::exchange(ended->open, {})) periods[line].until = own.until;
     }
+  }
+  for (const auto& [name, guest] : guests) {
+    if (!guest.open.empty()) explain_until_synced(claims[name], guest.last_round, guest.cause);
   }
   return periods;
 }

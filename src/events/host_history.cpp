@@ -56,7 +56,9 @@ void add_claims(Claims& claims, const Incident& incident, Nanos until) {
   if (is_absence(incident.cause) || !incident.length)
     claims.push_back({{since, until}, Claim::Rank::kExplained, incident.cause});
   if (is_absence(incident.cause)) return;
-  claims.push_back({{since, incident.length ? until : std::min(until, incident.logged_utc)},
+  // A wrong stretch is measured by the wrong clock, so its length includes any leap.
+  const bool is_timed = incident.length && (incident.key.is_dropout || incident.logged_utc < since);
+  claims.push_back({{since, is_timed ? until : std::min(until, incident.logged_utc)},
                     incident.key.is_dropout ? Claim::Rank::kLogged : Claim::Rank::kLoggedWrong,
                     incident.cause});
 }

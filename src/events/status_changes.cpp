@@ -27,6 +27,13 @@ std::uint64_t edges_of_dropouts(const records::GuestReport& report) {
   return 2 * report.dropouts - (open ? 1 : 0);
 }
 
+// An agent that inherits no report counts from zero, yet its first round may end the last agent's SYNCED.
+records::GuestReport before_its_counts(records::GuestReport first) {
+  if (first.dropouts > 0) first.status = static_cast<std::int64_t>(State::kSynced);
+  first.dropouts = first.wrong.count = 0;
+  return first;
+}
+
 // The inherited status says nothing of a clock that is unset, as after a lost page.
 State state_at_start(const records::GuestReport& inherited, State now) {
   return now == State::kUnsynced ? now : static_cast<State>(inherited.status);
@@ -60,7 +67,7 @@ std::vector<json> StatusChanges::observe(const records::GuestReport& report,
                                          std::span<const ptp::Sample> recent, std::uint64_t samples) {
   const auto now = static_cast<State>(report.status);
   const records::Dropout& newest = report.history.numbered(report.dropouts);
-  const records::GuestReport last = last_.value_or(report);
+  const records::GuestReport last = last_.value_or(before_its_counts(report));
   std::uint64_t edges = edges_of_dropouts(last);
   std::uint64_t wrong = last.wrong.count;
 

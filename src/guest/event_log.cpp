@@ -66,7 +66,10 @@ class EventLog final : public Service {
 
   void record(const records::GuestReport& report) {
     const auto now = events::Moment::now([&] {
-      return records::Dated{report.epoch, report.paired_host + (context_.counter() - report.paired_counter)};
+      // A leap that no round has seen yet would pass for a step of the system clock.
+      const Nanos age = context_.counter() - report.paired_counter;
+      if (std::chrono::abs(age) > events::kLongestLag) return records::Dated{};
+      return records::Dated{report.epoch, report.paired_host + age};
     });
     events::Sighting sighting = events::Sighting::of(report, now);
     if (report.rounds == 0 || events::has_news(report, context_.report()))

@@ -111,6 +111,13 @@ TEST_F(StatusChangesTest, TheWaitForANewEpochIsLoggedThoughTheStatusStays) {
   EXPECT_THAT(step(), ElementsAre("SYNCED new_epoch"));
 }
 
+TEST_F(StatusChangesTest, AnAgentWithNoReportToInheritLogsTheDropoutOfItsFirstRound) {
+  changes = StatusChanges();
+  round.report.status = 1;
+  drop_out(records::Cause::kLostPage);
+  EXPECT_THAT(step(), ElementsAre("SYNCED agent_started", "HOLDOVER lost_page"));
+}
+
 TEST_F(StatusChangesTest, AnEventCarriesTheLastExchangesHoweverOld) {
   for (int i = 0; i < 5; ++i) {
     for (int exchange = 0; exchange < 8; ++exchange) round.add({.t4 = host_time(8 * i + exchange)});

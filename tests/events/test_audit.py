@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 from itertools import pairwise
 
 import pytest
+from counter_file import CounterFile
 from plant import Plant
 from rig import PREFIX, SOURCE, cotime, wait_for
 
@@ -81,8 +82,9 @@ def test_the_host_and_the_guest_say_good_bad_and_unknown_alike(press):
 
 
 def test_a_host_is_good_only_if_each_of_its_guests_is(press):
-    since = text_of(good_moment(places_of(press)[0]))
+    since = text_of(good_moment(places_of(press)[1]))  # On record, not only in the tool's own look.
     assert press.on_host("audit", "--since", since)["verdict"] == "good"
+    assert "Guest press" in cotime("audit", "--regions", press.regions, "--since", since).stdout
     press.on_host("provision", "lathe")
     guests = press.on_host("audit", "--since", since, expect=3)["guests"]
     assert {guest["guest"]: guest["verdict"] for guest in guests} == {"lathe": "unknown", "press": "good"}
@@ -105,6 +107,33 @@ def test_a_dropout_that_goes_on_is_bad(plant, short_holdover):
         wait_for(lambda place=place: is_bad(place), 30, "bad moment")
     now = time.time_ns()
     assert audit(now, now, *hosts_state)["verdict"] == "unknown"
+
+
+def test_a_guests_record_is_read_though_its_log_is_gone(press):
+    place = places_of(press)[-1]
+    moment = good_moment(place)
+    press.kill(press.agents["press"])
+    (press.folder / "press/events.jsonl").unlink()
+    assert story(moment, moment, *place) == [("good", None)]
+
+
+def test_a_leap_does_not_stretch_the_time_that_was_found_wrong(plant):
+    plant.start_daemon()
+    plant.boot("bystander")
+    counter = CounterFile(plant.folder / "counter", plant.clock("bystander"))
+    plant.boot("press", *counter.flags, "--oscillator", "shared")
+    places = places_of(plant)[1:]
+    before = good_moment(*places)
+    good_moment(*places)  # A later exchange, so that the wrong stretch does not reach back to the first.
+    counter.jump(3600 * SECOND)
+    wait_for(lambda: "host_behind" in cotime("events", "--clock", plant.clock("press")).stdout, 20, "leap")
+    wrong = time.time_ns()
+    cotime("new-epoch", "--clock", plant.clock("press"))
+    after = good_moment(*places)
+    assert story(before, before, *places[-1]) == [("good", None)]
+    for place in places:
+        assert audit(wrong, wrong, *place)["verdict"] == "bad"
+        assert ("bad", "found_wrong") in story(before, after, *place)
 
 
 def test_a_guest_is_followed_from_one_host_to_another(press):

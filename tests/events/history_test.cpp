@@ -1,0 +1,88 @@
+#include "events/history.h"
+
+#include <gmock/gmock.h>
+
+#include "events/files.h"
+#include "events/status_changes.h"
+#include "support/fake_agent.h"
+#include "support/scratch_folder.h"
+
+namespace cotime::events {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An agent's log and record, from a first SYNCED at second 100. The system clock reads as the reference.
+class GuestHistoryTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kTimescale = 9;
+
+  void SetUp() override {
+    report.epoch = kTimescale;
+    report.consent_keeper = report.agent_id;
+    report.history.numbered(0).length = 100s;
+    round(101s);
+  }
+
+  void round(Nanos time) {
+    report.time = report.paired_host = HostTime{time};
+    for (nlohmann::json& event : changes.observe(report)) {
+      event.update({{"logged_utc_ns", time.count()}, {"age_ns", Nanos{125ms}.count()}});
+      if (keeps_lines) append_events(state.path(), {event.dump()}, 1 << 20);
+    }
+    extend_record(record_file(state.path()), {Sighting::of(report, {time, HostTime{time}, kTimescale})});
+  }
+  void leave(Nanos time) {
+    report.status = static_cast<std::int64_t>(monitor::State::kHoldover);
+    report.history.numbered(++report.dropouts) = {records::Cause::kDaemonSilent, HostTime{time}};
+    round(time);
+  }
+  void come_back(Nanos time) {
+    report.status = static_cast<std::int64_t>(monitor::State::kSynced);
+    records::Dropout& dropout = report.history.numbered(report.dropouts);
+    dropout.length = HostTime{time} - dropout.began;
+    round(time);
+    round(time + 1s);
+  }
+
+  [[nodiscard]] std::vector<Period> gaps(const Period& window) const {
+    return unaccounted(guest_history(state.path(), "", {window}).claims.at(""), window);
+  }
+
+  ScratchFolder state;
+  records::GuestReport report = synced_report();
+  StatusChanges changes;
+  bool keeps_lines = true;
+};
+
+TEST_F(GuestHistoryTest, TheGapsAreWhatTheRecordDoesNotReach) {
+  round(110s);
+  const Period synced = read_record(record_file(state.path())).at(0).period;
+  EXPECT_THAT(gaps({90s, 120s}),
+              testing::ElementsAre(Period{90s, synced.since - 1ns}, Period{synced.until + 1ns, 120s}));
+}
+
+TEST_F(GuestHistoryTest, ADropoutThatGoesOnIsNoGapWhileItIsWatched) {
+  leave(105s);
+  round(108s);
+  EXPECT_THAT(gaps({105s, 120s}), testing::ElementsAre(Period{108s + 1ns, 120s}));
+}
+
+TEST_F(GuestHistoryTest, ALookJustBeforeADropoutEndsLeavesNoGap) {
+  leave(105s);
+  round(120s - 10ms);
+  come_back(120s);
+  EXPECT_THAT(gaps({101s, 120s + 500ms}), testing::IsEmpty());
+}
+
+TEST_F(GuestHistoryTest, ALogThatEndsInOneDropoutDoesNotSpeakForTheNext) {
+  leave(105s);
+  keeps_lines = false;
+  come_back(106s);
+  leave(110s);
+  come_back(112s);
+  EXPECT_THAT(gaps({110s, 112s}), testing::ElementsAre(Period{110s, 112s}));
+}
+
+}  // namespace
+}  // namespace cotime::events
