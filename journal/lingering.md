@@ -74,10 +74,10 @@ After a pause of 768 on 6 cores, the last guests waited 100 to 330 ms for a core
 
 In three runs of 768 or 1,024 guests, some guest left SYNCED. In the two that we looked into, its watchdog had killed an agent while the crowd stored its calibrations. The watchdog has since been changed to spare a starved agent.
 
-## Dropouts in a boot of 768, still open
+## Dropouts in a boot of 768
 
 On 6 cores of the busy VM, one or two guests sometimes enter SYNCED while hundreds of agents are still starting, and leave it 0.4 to 0.7 s later, for 0.2 to 0.5 s.
-We take it that they wait for a core until their young margin runs out, as waits of that length are in other traces. These guests' rounds were not traced.
+We take it that they wait for a core until their young margin runs out, as waits of that length are in other traces.
 
 | | runs with a dropout |
 |---|---|
@@ -85,3 +85,17 @@ We take it that they wait for a core until their young margin runs out, as waits
 | just before the lingering | 1 of 3 |
 | making room as soon as two periods fit in the margin beyond 400 ms, as in all the trials above | 3 of 4 |
 | ... only once 16 fit, which we kept | 1 of 4 |
+
+A trace of each agent's last rounds, in boots of 1,024 on 8 cores, bore that out. A guest entered about 100 ms after its first round, with a margin of 430 to 630 ms. It asked to sleep for 10 ms, and its next round ended 350 to 770 ms later.
+Its earlier gaps, of under 150 ms, gave no warning. We think that the scheduler makes it pay for its start, while 128 others on its core are starting too.
+
+So an agent's first entry now needs a margin of one tick for each guest on a core that the crowd may spin on, up to 1 s. That changes nothing up to 25 guests a core, or 12 if the daemon has no priority.
+Each row is five boots, in turn with five that had no such rule. A *near miss* is a gap of over 60% of the margin, dropouts included.
+
+| | boots with a dropout: without; with | near misses | |
+|---|---|---|---|
+| until the trial of 1 s is over | 3; 0 | 34; 1 | on a round trip of 600 ns, a guest took over a second to enter, and three tests failed |
+| **only in the first 400 ms of its rounds** | 1; 0 | 19; 0 | so it does nothing on such a path |
+
+With the kept rule the boots took 2.0 to 3.4 s, and without it 2.0 to 3.9. It should cost about 0.1 s, which that noise hides.
+Going by whether the count of guests still grows lost on the trace: that count stands still for 100 ms at a time in mid-boot.

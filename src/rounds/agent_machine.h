@@ -46,6 +46,7 @@ class AgentMachine {
   Nanos phase_{};
   HostTime published_{};
   bool announced_ = false;
+  bool has_entered_ = false;   // SYNCED, since this agent's start.
   bool daemon_lives_ = false;  // It has answered, or published, since the last round that it left unanswered.
   HostTime unserved_since_{};
   Nanos rest_owed_{};  // For its spinning: see on(Published).

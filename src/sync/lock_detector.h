@@ -35,6 +35,9 @@ class LockDetector {
   // Samples came this long after the last, on a host that keeps the guest waiting. It needs a longer margin.
   void waited(Nanos gap) { longest_gap_ = std::max(longest_gap_, gap); }
 
+  // The next round may be this late, though none has been yet.
+  void expect(Nanos gap) { expected_gap_ = gap; }
+
   // SYNCED was lost. If the last samples had left a short margin, the bound hovers at the limit.
   void lost(Nanos was_synced_for, Nanos last_margin);
 
@@ -44,6 +47,7 @@ class LockDetector {
   Nanos steady_in_all_{};                 // Since then.
   RawTime judged_at_{};
   Nanos hold_down_{};
+  Nanos expected_gap_{};
   Nanos longest_gap_{};  // Since SYNCED was last lost.
 };
 

@@ -134,6 +134,7 @@ ClockModel Policy::keep_lock(const ClockModel& current, const Round& round, cons
 ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, const Margin& margin,
                              double aim) {
   const RawTime now = round.proved.at;
+  lock_.expect(round.expected_gap);
   const bool fit = lock_.fit(now, margin, useful_.discounted(margin), round.sampled());
   if (fit && acquisition_.done() && round.sampled() && round.may_sync) {
     if (const std::optional<ClockModel> synced = margin.synced_model(aim, current, false)) {

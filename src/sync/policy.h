@@ -33,6 +33,7 @@ class Policy {
     std::uint64_t epoch = 0;
     std::optional<Delays> excess;  // If it brought samples: see UsefulRounds.
     bool may_sync = true;          // Somebody vouches for the counter.
+    Nanos expected_gap{};          // See LockDetector.
 
     [[nodiscard]] bool sampled() const { return excess.has_value(); }
   };

@@ -264,7 +264,8 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
                                  clock,
                                  choice.epoch,
                                  excess_,
-                                 assurances_.pauses_are_marked});
+                                 assurances_.pauses_are_marked,
+                                 expected_gap_});
 }
 
 }  // namespace cotime::sync

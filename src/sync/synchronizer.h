@@ -64,6 +64,9 @@ class Synchronizer {
   // Call before a round's samples, or whenever they change.
   void assure(const Assurances& assurances);
 
+  // SYNCED is entered only with a margin for such a wait between two rounds.
+  void expect_gap(Nanos gap) { expected_gap_ = gap; }
+
   // The counter froze or jumped, or the reference broke: voids the proved offset and frequency.
   void disrupt();
 
@@ -119,6 +122,7 @@ class Synchronizer {
   bool offered_withdrawal_ = false;   // In the last model.
   std::uint32_t counted_ = 0;         // For the page, which may drop a model.
   Nanos slew_left_{};
+  Nanos expected_gap_{};
   Nanos holdover_margin_{};
 };
 

@@ -36,6 +36,7 @@ class World {
   bool daemon_runs = true;
   Nanos daemon_latency = 20us;
   Nanos guest_latency = 20us;
+  Nanos leg = 300ns;
   std::function<bool()> answers = [] { return true; };
   HostTime published{};
   Booking booking;
@@ -111,7 +112,7 @@ class World {
     pass(answered ? wait : took);
     if (!answered) return agent_.on(Exchanged{.took = took});
     const ptp::Sample sample{
-        .path = exchange.path, .t1 = now + 300ns, .t2 = counter() + 600ns, .t3 = sent, .t4 = now + 300ns};
+        .path = exchange.path, .t1 = now + leg, .t2 = counter() + 2 * leg, .t3 = sent, .t4 = now + leg};
     pass(1us);
     return agent_.on(Exchanged{&sample, took});
   }
@@ -332,6 +333,25 @@ TEST(AgentMachine, TellsTheDaemonSinceWhenItHasGoneUnserved) {
   world.answers = [] { return true; };
   world.run_rounds(1);
   EXPECT_EQ(world.booking.unserved_since, HostTime{});
+}
+
+TEST(AgentMachine, ANewGuestInADenseCrowdEntersWithAMarginForEachNeighboursTurn) {
+  World world;
+  world.assurances.pauses_are_marked = world.assurances.shared_oscillator = true;
+  world.leg = 100ns;
+  world.host.least_period = least_period(1024);
+  world.host.cores_to_spin_on = cores_to_spin_on(8, true);
+  const auto enter = [&] {
+    world.run_rounds(1);
+    world.run_until([&](const Tally& tally) { return world.margin() > 0ns || tally.rounds > 1000; });
+    return world.margin();
+  };
+  EXPECT_GE(enter(), 900ms);
+  world.run_for(1s);
+  world.marked = true;
+  const Nanos after_a_pause = enter();
+  EXPECT_GT(after_a_pause, 0ns);
+  EXPECT_LT(after_a_pause, 900ms);
 }
 
 TEST(AgentMachine, ARoundEndsSoonWhateverTheRegionHolds) {
