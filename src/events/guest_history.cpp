@@ -106,7 +106,7 @@ std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::st
       its_claims.push_back({{guest.last_round, round}, Claim::Rank::kLogged, guest.cause});
       its_claims.push_back({{round, own.until}, Claim::Rank::kExplained, guest.cause});
     }
-    if (const std::string cause = text_in(event, "cause"); cause == kFoundWrong) {
+    if (const std::string cause = text_in(event, "cause"); cause == kWrongCause) {
       const Int128 end = own.since.count() + number_in(event, "length_ns").value_or(0);
       const Claim::Rank rank = rank_of_wrong_line(its_claims, {round, own.until});
       its_claims.push_back({{own.since, clamped(std::min(end, *date))}, rank, cause});

@@ -22,7 +22,7 @@ constexpr std::string_view kGuestStopped = "guest_stopped";
 constexpr std::string_view kGuestMissing = "guest_missing";  // Its region went while no daemon looked.
 constexpr std::string_view kGuestRebooted = "guest_rebooted";
 constexpr std::string_view kRegionDeleted = "region_deleted";
-constexpr std::string_view kFoundWrong = "found_wrong";
+constexpr std::string_view kWrongCause = "found_wrong";
 constexpr std::string_view kWithdrawn = "withdrawn";  // The host presumed a dropout, and there was none.
 
 [[nodiscard]] constexpr bool is_planned(std::string_view cause) {

@@ -149,7 +149,7 @@ void Watch::copy(const GuestReport& report, const Moment& now) {
   if (const records::WrongStretches& wrong = report.wrong; wrong.count > 0) {
     facts_.push_back({Fact::Kind::kTold,
                       {{report.first_agent_id, false, wrong.count},
-                       std::string(kFoundWrong),
+                       std::string(kWrongCause),
                        utc_of(wrong.from, report, now),
                        std::max(monitor::saturating_difference(wrong.until, wrong.from), Nanos::zero())}});
   }

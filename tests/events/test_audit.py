@@ -3,14 +3,16 @@
 import json
 import shutil
 import subprocess
+import sys
 import time
 from datetime import datetime, timezone
 from itertools import pairwise
 
 import pytest
 from counter_file import CounterFile
+from known_bug import known_bug, the_bug
 from plant import Plant
-from rig import PREFIX, SOURCE, cotime, wait_for
+from rig import PREFIX, SOURCE, WITH_BINDING, cotime, wait_for
 
 SECOND = 10**9
 EXIT_CODES = {"good": 0, "bad": 1, "unknown": 3}
@@ -173,3 +175,27 @@ def test_a_question_that_makes_no_sense_is_refused(tmp_path):
                   ["--since", "1h", "--state", tmp_path, "--regions", tmp_path]):
         assert cotime("audit", "--state", tmp_path, *words, expect=2).stdout == ""
     assert "no_record" in cotime("audit", "--state", tmp_path, "--since", "1h", expect=3).stdout
+
+
+@known_bug("audit-misses-a-late-follower")
+def test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good(press):
+    program = """
+import cotime, sys, time
+clock = cotime.Clock(sys.argv[1])
+while True:
+    print(int(clock.now().status is cotime.Status.SYNCED), time.time_ns(), flush=True)
+    input()
+"""
+    host = places_of(press)[0]
+    application = press.start(sys.executable, "-c", program, press.clock("press"), env=WITH_BINDING,
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    assert application.stdout.readline().startswith(b"1 ")
+    press.clock("press").unlink()
+    wait_for(press.clock("press").exists, 20, "new page")
+    good_moment(host)
+    application.stdin.write(b"\n")
+    synced, moment = map(int, application.stdout.readline().split())
+    good_moment(host)
+    verdict = audit(moment, moment, *host)["verdict"]
+    with the_bug():
+        assert synced or verdict != "good"
