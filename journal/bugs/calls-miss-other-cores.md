@@ -10,7 +10,7 @@ Within 2 s, 10 of the 12 guests on the other two had dropped out. They came back
 **Cause.** A [call](../calls.md) is answered at once, which is in the gap of the caller's core. Nobody listened in the gaps of a core that had no responder.
 
 **Fix.** If a guest stays unserved for 125 ms while the responders call each other, every third answer of the next 5 s is put off by up to 1.4 ms, each by another time.
-That adds no call, so a controller loses no more. No other share or delay was tried.
+That adds no call, though an answer that is put off interrupts its controller once more. No greater loss was measured. No other share or delay was tried.
 
 24 guests on their own oscillators were marked, in three alternating runs on a very busy VM:
 

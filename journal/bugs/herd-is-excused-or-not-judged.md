@@ -1,6 +1,6 @@
 # The judge excused a herd of under half of the guests, and called a spread held that it had not judged
 
-**Found by** a reading of the checks against the brief.
+**Found by** a reading of the checks against the promises.
 
 **How it showed.** Crowding was excused if over half of the guests kept their phases, so 11 of 24 could fall into step. A span of one second needs 256 rounds, and 24 settled guests on a shared oscillator make 192, so their spread was never judged. Nor was that of the 6 guests of the live random faults, since a fault had to strike 8. The report said "held" in all three cases.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Nothing that a reader can see has changed.
 
-**Open.** No fix is possible: see [unseen-counters.md](../unseen-counters.md).
+**A limit,** stated in docs/promises.md. No fix is possible: see [unseen-counters.md](../unseen-counters.md).
 
 **Test.** `Unseen.AJumpWithNoMarkerEndsSyncedAtOnce`, in tests/sync/unseen_test.cpp, is expected to fail.
