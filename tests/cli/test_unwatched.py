@@ -27,13 +27,17 @@ def ask(plant, side, since, until, *more):
                           capture_output=True, text=True, check=False)
 
 
+def assert_names_the_gap(result, since, until):
+    assert result.returncode == 3 and "No dropouts" not in result.stdout
+    stretches = re.findall(r"^  (\S+)Z to (\S+)Z", result.stderr, re.M)
+    assert stretches == [(text_of(since)[:23], text_of(until)[:23])]
+
+
 def assert_unwatched(plant, side, since, until):
     """Returns what is listed."""
     for form in [], ["--json"]:
         result = ask(plant, side, since, until, *form)
-        assert result.returncode == 3 and "No dropouts" not in result.stdout
-        stretches = re.findall(r"^  (\S+)Z to (\S+)Z", result.stderr, re.M)
-        assert stretches == [(text_of(since)[:23], text_of(until)[:23])]
+        assert_names_the_gap(result, since, until)
     return json.loads(result.stdout)
 
 
@@ -130,6 +134,8 @@ def test_the_time_without_a_watcher_is_clear_only_if_the_agents_counts_span_it(p
     trouble = [event for event in json.loads(result.stdout)
                if (event["cause"], event.get("to")) != ("agent_started", "SYNCED")]
     assert (result.returncode == 0 and not trouble) == (counts == "kept"), result
+    if result.returncode != 0:
+        assert_names_the_gap(result, *down)
     assert ask(press, side, before, before).returncode == 0
 
 

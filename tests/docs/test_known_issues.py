@@ -4,6 +4,8 @@ import re
 
 from rig import SOURCE
 
+LIMITS_WITH_NO_MARK = {"deleted-region-passes-for-a-shutdown", "wide-envelope-is-never-synced"}
+
 
 def bugs_in(text):
     return set(re.findall(r"journal/bugs/([\w-]+)\.md\)", text))
@@ -16,3 +18,4 @@ def test_each_known_issue_has_a_test_and_each_such_test_an_issue_or_a_limit():
              if file.parent.name != "support"]
     marked = {name for file in tests for name in re.findall(r'known_bug\(\s*"([\w-]+)"', file.read_text())}
     assert listed == marked - limits
+    assert limits - marked == LIMITS_WITH_NO_MARK

@@ -99,6 +99,19 @@ TEST_F(Rescue, TakesThePriorityBackFromAThreadThatSpins) {
   controller_ended = true;
 }
 
+TEST_F(Rescue, TakesTheLeastPriorityBackTooFromAThreadThatSpins) {
+  on_the_core([&] {
+    Rescuer rescuer(pulses, 99);
+    pulses.timing.beat({});
+    for (const auto end = Steady::now() + 10s; platform::own_priority() != 1;) {
+      ASSERT_LT(Steady::now(), end);
+      platform::sleep_for(kControllersRun);
+    }
+    for (const auto end = Steady::now() + kControllersRun; platform::own_priority() > 0;)
+      ASSERT_LT(Steady::now(), end);
+  }).join();
+}
+
 TEST_F(Rescue, DoesNotLiftAThreadOverControllersIfItGetsItsCoreWithoutThat) {
   Rescuer rescuer(pulses, 99);
   int lifts = 0;

@@ -298,6 +298,24 @@ TEST(AgentMachine, AGuestThatHasEnteredMakesRoomInACrowdAndCanStillRideOutAnOuta
   }
 }
 
+TEST(AgentMachine, InTheLargestCrowdAGuestMakesRoomAsFarAsItsMarginAllows) {
+  constexpr int kGuests = 1024;
+  for (const bool shared : {false, true}) {
+    World world(kTick, true);
+    world.counter_ahead = 5h;
+    world.assurances.shared_oscillator = shared;
+    world.leg = 100ns;
+    world.host.least_period = least_period(kGuests);
+    world.run_for(2s);
+    const HostTime began = world.now;
+    for (int round = 0; round < 10; ++round) {
+      world.run_rounds(1);
+      EXPECT_GT(world.margin(), 400ms + 2 * (world.booking.next_round - world.now)) << shared;
+    }
+    EXPECT_GT((world.now - began) / 10, kGuests * (shared ? 100us : 50us)) << shared;
+  }
+}
+
 TEST(AgentMachine, AGuestWithAYoungMarginMakesNoRoom) {
   World world(kTick, true);
   world.counter_ahead = 5h;
