@@ -199,3 +199,24 @@ while True:
     verdict = audit(moment, moment, *host)["verdict"]
     with the_bug():
         assert synced or verdict != "good"
+
+
+@known_bug("audit-misses-a-jump-before-a-marker")
+def test_a_jump_that_a_marker_hides_from_the_next_exchange_is_not_called_good(plant):
+    plant.start_daemon()
+    plant.boot("bystander")
+    counter = CounterFile(plant.folder / "counter", plant.clock("bystander"))
+    plant.boot("press", *counter.flags, "--oscillator", "shared")
+    guest = places_of(plant)[-1]
+    wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 7 * SECOND, 60, "margin")
+    good_moment(guest)
+    plant.kill(plant.daemon)
+    counter.jump(20_000)
+    wrong = time.time_ns()
+    wait_for(lambda: plant.in_guest("press", "status")["since_last_sample_ns"] > SECOND, 20, "outage")
+    plant.on_host("mark", "press")
+    plant.start_daemon()
+    good_moment(guest)
+    verdict = audit(wrong, wrong, *guest)["verdict"]
+    with the_bug():
+        assert verdict != "good"
