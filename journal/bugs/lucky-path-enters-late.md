@@ -31,4 +31,6 @@ One second would close this bug, but would cost dropouts some twenty times as of
 **Other late recoveries.** Those of 3.31 s on two cores, and 3.14 s in a boot of 1,024 guests, were live runs that left no seed. The first lost 7.9 s of CPU in 17 s. They are not traced.
 Path 700082 and the faults of seed 3867186335 were listed for a dropout just after the daemon's return. On paths.toml and fleet.toml, neither gives an avoidable dropout now, with 0.4.0 or after it.
 
+**The opposite also happens.** On 1 of 6,000 fresh drawn paths, seed 325239250, a guest entered on lucky exchanges at a bound of 880 ns, and dropped out 1.1 s later. The checker calls that avoidable. 0.5.0 has none on those paths.
+
 **Test.** `test_a_path_of_lucky_exchanges_is_synced_within_3_s`, in tests/sim/virtual/test_fleet.py, now holds. `test_that_path_is_synced_within_3_s_whatever_its_luck` is expected to fail.

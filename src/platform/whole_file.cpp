@@ -27,7 +27,7 @@ void replace_file(const std::filesystem::path& path, std::string_view bytes, mod
                   const std::function<bool(int draft)>& finish) {
   in_held_folder(path, [&](const std::filesystem::path& held) {
     const auto name =
-        held.parent_path() / ("." + held.filename().string() + "." + std::to_string(random_word() >> 32U));
+        held.parent_path() / ('.' + held.filename().string() + '.' + std::to_string(random_word() >> 32U));
     Descriptor draft{::open(name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
     if (draft.get() < 0) throw_errno("cannot write " + path.string());
     errno = ENOSPC;  // What a short write means.

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "rounds/glances.h"
+#include "support/known_bug.h"
 
 namespace cotime::rounds {
 namespace {
@@ -370,6 +371,18 @@ TEST(AgentMachine, ANewGuestInADenseCrowdEntersWithAMarginForEachNeighboursTurn)
   const Nanos after_a_pause = enter();
   EXPECT_GT(after_a_pause, 0ns);
   EXPECT_LT(after_a_pause, 900ms);
+}
+
+// Agents have waited this long for a core just after entering, while 128 others on it were starting.
+TEST(AgentMachine, SoDoesOneWhoseMarginGrowsSlowly) {
+  constexpr Nanos kWait = 770ms;
+  World world;
+  world.assurances.pauses_are_marked = true;
+  world.host.least_period = least_period(1024);
+  world.host.cores_to_spin_on = cores_to_spin_on(8, true);
+  world.run_until([&](const Tally& tally) { return world.margin() > 0ns || tally.rounds > 1000; });
+  ASSERT_GT(world.margin(), 0ns);
+  known_bug("dense-boot-outlasts-a-young-margin", world.margin() > kWait);
 }
 
 TEST(AgentMachine, ARoundEndsSoonWhateverTheRegionHolds) {
