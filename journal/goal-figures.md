@@ -1,9 +1,361 @@
 # The goals, measured beside 0.5.0
 
-Commit 78684ca and release 0.5.0 (ba1bd4e) ran in turn, three times each, on 32 quiet vCPUs of an AMD EPYC. Both ran under the former's suite, with `--brief --seconds 6`.
-There were two series, each on a fresh VM. No case that finished had a wrong reading. [The manual](../docs/performance.md) has the medians and the targets.
+Each series ran on a fresh, quiet VM with 32 vCPUs of an AMD EPYC. A commit and release 0.5.0 (ba1bd4e) took turns, three times each, under the former's suite with `--brief --seconds 6`.
+No case that finished had a wrong reading. [The manual](../docs/performance.md) has the latest medians and the targets. [The columns](#the-columns) are explained below.
 
-## What went wrong
+## The latest series
+
+Both releases had each goal's own weight and priority. Every host but the 512 had one to four more cores for the benchmark's own programs.
+
+### What went wrong in them
+
+- **1,024 guests had dropouts in their boot.** At 0836fba, two runs of three on 4 cores had them: three and five, in seconds 2 to 4. Commit 00137aa was meant to end that on 8 cores.
+  With it, four came in one run on 4 cores, and one with own oscillators on 8. [The bug](bugs/dense-boot-outlasts-a-young-margin.md) is open.
+- 0.5.0 never finished a boot of 1,024 on 4 cores. In its three runs, 20, 13 and 3 of its programs ended early. We did not keep their logs.
+- **Four long runs of `24/on-4` have no time for the pause.** We had let that host and `24/on-2` share one spare core. The same line would come from a guest that stayed out for 10 s, so we [ran it again](#the-missing-pauses).
+- The crash that comes [a second late](plant-load.md) is still there, in two of our six runs, and another was 327 ms late. None of 0.5.0's six was over 30 ms late. So one run had only 1.71 crashes a second.
+  The suite now reports a death that takes 200 ms, and it reported none. So the delay is elsewhere, and it is not confined to a series' first run.
+- A loop was held up for 14 to 42 ms in 12 runs of 27, though the watcher had other cores. We had [blamed the watcher](hold-ups.md) for most of that.
+- On ferrowind's ring alone, recovery and the median guest's error are worse than 0.5.0's. We did not trace that.
+- The code was still changing, so the series are of four commits. `goal-own` lacks `512/boot`, `512/churn` and `1024/on-4`, and its loops, 128 and 1,024 have no runs of 0.5.0. The 10 minutes are three runs of 200 s.
+
+### Reads, scenarios and firing, at 66629c2
+
+The three `ferrowind` ran beside `hidden` and then `agent`, on 8 cores each. Next the loops ran beside the outage and the firing. `cpu/24` and the reads ran alone. We had not built 0.5.0's sampler, so its outage is in the next series.
+
+- `cpu/24` has: dropouts; s outside; never SYNCED; CPU in all and the daemon's; worst error.
+- `ferrowind` has: dropouts; avoidable ones; ms outside; p99 and worst error; the median guest's p99; median bound; ms to recover. The lane and the ring have own oscillators at 128 Hz.
+- `hidden` is hidden-asymmetry.toml. It has the first five of those, the median bound and the seed.
+- `outage` has: s of margin; the slowest round trip; dropouts; % outside; p99 and worst error; widest bound.
+- The `fifo` lines have % apart/% CPU for a sleep, a spin, `cotime_wait_until`, a cycle, one with a backup, and one with a race.
+
+0.5.0:
+
+    loops/staggered  2 5.44 0 7.18 5.06 3.38 41.5 6.43 306 624 12.8 36747 27.2
+    loops/staggered  3 4.18 0 3.46 none 5.85 41.3 6.01 274 620 11.6 20258 26
+    loops/staggered  2 2.86 0 4.77 5.46 3.18 40.9 5.52 290 629 9.85 1520 23.8
+    loops/drawn      1 1.01 0 3.8 1.61 2.74 21.8 4.08 111 366 2.91 37788 24.6
+    loops/drawn      0 0 0 0.927 0.391 1.29 7.11 1.72 100 317 2.34 23376 23.5
+    loops/drawn      1 1.03 0 3.5 2.92 1.58 22.5 4.1 91 439 3.42 36174 24.4
+    loops/busy       0 0 0 2.37 1.03 1.05 22.5 4.42 331 410 17.7 2358 26.6
+    loops/busy       0 0 0 1.98 0.886 1.01 22 4.19 537 431 16.8 3551 24.3
+    loops/busy       0 0 0 2.33 1.05 1.02 23 4.72 430 481 18 3247 26.8
+    agent            15.2 2.48 10 98 83
+    agent            14.7 2.48 10 90 103
+    agent            14.6 2.48 10 98 92
+    cpu/24           0 0 0 5.19 1.62 75
+    cpu/24           0 0 0 4.94 1.58 72
+    cpu/24           0 0 0 4.64 1.46 87
+    ferrowind/lane   1 0 5173 109 232 81 211 229
+    ferrowind/lane   1 0 5327 105 243 82 219 240
+    ferrowind/lane   1 0 5215 99 302 79 215 202
+    ferrowind/ring   1 0 5231 143 215 106 231 194
+    ferrowind/ring   1 0 5179 135 247 107 227 212
+    ferrowind/ring   1 0 5232 121 204 105 231 230
+    ferrowind/shared 0 0 379 101 174 87 219 207
+    ferrowind/shared 0 0 541 105 169 89 219 294
+    ferrowind/shared 0 0 380 101 177 87 211 232
+    hidden           1 0 9448 783 1008 127 3789131334
+    hidden           1 0 9499 799 1005 135 1179167933
+    hidden           1 0 9604 783 999 131 3384589410
+    1khz-fifo        0.042/3 0/100 0.042/10.1 0.021/9.9 0/13.2 0/20.6
+    1khz-fifo        0.063/3 0.083/100 0.021/10.2 0.083/9.9 0/13.1 0.021/20.3
+    1khz-fifo        0.146/3.1 0.021/100 0.104/9.9 0.167/9.8 0/12.9 0/19.9
+    4khz-fifo        0.193/11.6 0.109/100 0.125/32.8 0.052/32.5 0/44.8 0/66.9
+    4khz-fifo        0.406/12.8 0.036/100 0.099/38.1 0.104/36.7 0.005/48.2 0/77.4
+    4khz-fifo        0.099/10.8 0.005/100 0.068/32.2 0.063/32.8 0.005/43.4 0.01/64.1
+    stalls-fifo      2.375/3.3 2.333/98.6 1.875/12.8 2.646/12.5 0.021/15.6 0/26.3
+    stalls-fifo      2.5/3 2.396/98.8 1.812/9.9 1.5/9.6 0.125/12.8 0/19.7
+    stalls-fifo      2.375/3 2.146/98.9 1.688/9.6 1.792/9.4 0.083/12.5 0/19.2
+
+66629c2:
+
+    loops/staggered  0 0 0 1.25 0.246 0.356 8.61 4.48 94 105 5.56 27248 33.5
+    loops/staggered  0 0 0 1.32 0.239 0.365 7.13 3 93 90 6.1 279 34.3
+    loops/staggered  0 0 0 0.993 0.171 0.283 7.17 3.21 56 99 5.62 42344 33
+    loops/drawn      0 0 0 0.861 0.771 1 7.21 3.42 57 119 52.2 14075 33.8
+    loops/drawn      0 0 0 0.905 0.214 0.282 7.44 3.12 65 127 40.7 18950 34.9
+    loops/drawn      0 0 0 0.873 0.415 0.954 10.8 5.35 76 405 87.7 24909 38.1
+    loops/busy       0 0 0 1.66 0.301 0.434 11.3 7.61 103 142 4.18 314 32.9
+    loops/busy       0 0 0 1.41 0.289 0.419 12.3 8.28 104 133 4.87 405 32.9
+    loops/busy       0 0 0 1.2 0.297 0.499 10.7 7.21 90 88 3.97 417 32.7
+    agent            11.3 0.983 6 60 102
+    agent            10.6 0.983 6 59 76
+    agent            11 0.983 6 68 85
+    cpu/24           0 0 0 5.13 1.81 71
+    cpu/24           0 0 0 4.86 1.65 77
+    cpu/24           0 0 0 5.08 1.79 66
+    ferrowind/lane   1 0 5242 97 276 83 219 328
+    ferrowind/lane   1 0 5239 103 212 81 215 230
+    ferrowind/lane   1 0 5212 105 284 81 215 216
+    ferrowind/ring   1 0 5271 139 223 120 227 307
+    ferrowind/ring   1 0 5293 135 270 115 227 230
+    ferrowind/ring   1 0 5235 151 232 120 235 272
+    ferrowind/shared 0 0 493 93 169 87 215 282
+    ferrowind/shared 0 0 495 91 166 83 219 252
+    ferrowind/shared 0 0 522 95 163 85 215 255
+    hidden           1 0 9266 799 993 101 2349662067
+    hidden           1 0 9208 799 1013 101 2677390404
+    hidden           1 0 9275 799 1007 103 225992232
+    outage/daemon    30 762 0 0 82 102 253
+    outage/daemon    29.9 220 0 0 69 80 221
+    outage/daemon    29.9 331 0 0 74 87 199
+    1khz-fifo        0.146/3.1 0.021/100 0.083/9.7 0.125/9.7 0/12.9 0/19.5
+    1khz-fifo        0.25/3 0.042/100 0.042/10.4 0.104/10 0.021/13.3 0/20.6
+    1khz-fifo        0.375/3 0.063/100 0.063/10.3 0.042/10.1 0/13.2 0/20.8
+    4khz-fifo        0.068/11 0.042/100 0.083/34 0.078/33.3 0/45.4 0/71
+    4khz-fifo        0.078/10.5 0.005/100 0.052/31.2 0.021/30.3 0/41.4 0/63.5
+    4khz-fifo        0.135/11.3 0.016/100 0.036/33.6 0.036/32.9 0/46.7 0/68
+    stalls-fifo      2.521/2.7 3.083/98.4 2.167/9.1 2.208/9 0/11.8 0/18.4
+    stalls-fifo      1.938/2.8 1.292/99.2 1.812/9.3 2.104/9.1 0/11.9 0.188/18.5
+    stalls-fifo      2.917/2.7 1.271/99.4 1.479/9.2 1.792/9 0.063/11.7 0/18.8
+
+Reads, in ns, as median/p99.99:
+
+             threads  clock_gettime  cotime_now  with UTC    stamp       counter
+    0.5.0    1        26.9/270       40.8/541    155/3006    47.9/421    20.4/231
+             1        26.8/200       40.8/260    154/2905    47.5/341    21.6/230
+             1        26.9/100       40.8/230    154/2805    47.3/210    21.0/90
+             4        26.9/401       242/10199   489/29686   266/16120   22.8/361
+             4        27.0/601       284/16491   723/29064   335/18094   22.8/581
+             4        26.9/250       280/16892   795/26199   332/17323   22.8/240
+             16       28.9/251       1160/27401  2495/38302  1252/26710  22.3/231
+             16       28.9/271       1170/28233  2628/38512  1349/28453  22.4/231
+             16       28.8/250       1196/26269  2683/35877  1401/26189  22.3/231
+    66629c2  1        26.9/240       31.7/290    41.4/621    31.6/361    21.6/231
+             1        26.9/321       31.7/341    41.9/531    31.6/270    21.6/230
+             1        26.9/301       31.7/331    41.7/441    32.1/251    21.6/230
+             4        29.5/401       35.0/591    49.6/681    35.4/621    22.5/361
+             4        27.4/481       32.2/621    42.5/812    33.0/651    22.8/431
+             4        26.9/291       32.1/712    41.9/771    32.5/712    22.8/291
+             16       29.1/421       36.2/1453   50.4/1593   36.2/1463   22.4/341
+             16       29.0/301       35.9/1393   50.2/1453   36.3/1372   22.4/240
+             16       28.9/250       35.9/1322   50.4/1423   36.4/1363   22.4/231
+
+A read at 1 kHz took 100, 70 and 60 ns, against 0.5.0's 70, 90 and 190. At 50 kHz both took 60 ns. Bulk conversion took 2.44, 2.07 and 2.27 ns, against 14.1, 13.7 and 14.1.
+
+The drawn paths ran in virtual time, 2,000 from each seed. Each cell has 0.5.0, and then 66629c2. The avoidable dropout is on seed 325239250, where a guest entered too soon.
+
+| first seed | hosts with an avoidable dropout | with any | slowest boot, s | slowest recovery, s | worst error, ns |
+|---|---|---|---|---|---|
+| 363520526 | 0; 0 | 1,100; 1,095 | 2.04; 2.04 | 2.00; 2.00 | 835; 840 |
+| 325237749 | 0; 1 | 1,105; 1,109 | 2.81; 2.81 | 2.23; 2.23 | 853; 853 |
+| 977576684 | 0; 0 | 1,128; 1,127 | 2.02; 1.94 | 2.01; 2.01 | 844; 845 |
+
+### 1,024 and 24 guests, at 0836fba
+
+`1024/on-8` ran beside the shared 24s, and `1024/on-4` beside the own ones and the outage. 0.5.0:
+
+    1024/on-8     0 0 0 4.89 0.959 1.13 145 36.1 107 230
+    1024/on-8     0 0 0 3.95 0.803 1.24 129 32.2 93 211
+    1024/on-8     0 0 0 3.35 1 1.14 128 32.3 94 181
+    1024/on-4     1 49.3 17 none none none 143 40.9 87 403
+    1024/on-4     0 49.4 13 none none none 137 39 78 396
+    1024/on-4     0 49.1 3 none none none 142 40.4 109 547
+    24/on-8       0 0 0 0.284 0.209 0.233 7.56 2.72 108 118
+    24/on-8       0 0 0 0.401 0.211 0.216 6.69 2.39 100 117
+    24/on-8       0 0 0 0.344 0.201 0.221 6.53 2.28 94 105
+    24/on-4       0 0 0 0.335 0.205 0.234 10.9 3.7 95 123
+    24/on-4       0 0 0 0.355 0.207 0.242 10.1 3.22 90 95
+    24/on-4       0 0 0 0.49 0.207 0.23 10.1 3.24 108 89
+    24/on-2       0 0 0 0.513 0.245 0.311 18 5.69 104 129
+    24/on-2       0 0 0 0.574 0.264 0.27 16.9 4.94 122 97
+    24/on-2       0 0 0 0.571 0.317 0.286 17.2 4.96 124 99
+    own/24/on-8   0 0 0 0.322 0.207 0.216 23.7 8.04 129 132
+    own/24/on-8   0 0 0 0.245 0.206 0.226 22 7.5 124 121
+    own/24/on-8   0 0 0 0.265 0.197 0.217 21.2 7.1 132 123
+    own/24/on-4   0 0 0 0.334 0.225 0.245 33.9 10.1 110 124
+    own/24/on-4   0 0 0 0.51 0.237 0.252 34.3 10.3 127 123
+    own/24/on-4   0 0 0 0.331 0.22 0.224 33.1 9.38 124 120
+    own/24/on-2   0 0 0 0.72 0.391 0.33 41.3 10.2 108 152
+    own/24/on-2   0 0 0 0.847 0.33 0.294 38 8.19 101 102
+    own/24/on-2   0 0 0 0.599 0.279 0.272 38.1 8.37 101 105
+    outage/daemon 30 641 0 0 87 113 356
+    outage/daemon 29.9 691 0 0 90 113 366
+    outage/daemon 30 571 0 0 88 99 335
+
+0836fba:
+
+    1024/on-8     0 0 0 3.08 0.464 0.563 144 45.3 68 140
+    1024/on-8     0 0 0 2.12 0.497 0.55 132 42.5 78 157
+    1024/on-8     0 0 0 2.51 0.413 0.666 139 45.1 63 168
+    1024/on-4     1 0.792 0 5.42 1.06 1.59 159 60.9 80 266
+    1024/on-4     0 0 0 5.78 0.947 1.21 144 56 67 154
+    1024/on-4     1 1.84 0 6.39 1.23 1.09 141 55 57 316
+    24/on-8       0 0 0 0.238 0.12 0.149 6.47 2.44 70 98
+    24/on-8       0 0 0 0.229 0.138 0.164 6.47 2.39 54 103
+    24/on-8       0 0 0 0.335 0.142 0.144 7.07 2.78 61 100
+    24/on-4       0 0 0 0.293 0.156 0.164 10.2 3.5 81 114
+    24/on-4       0 0 0 0.3 0.158 0.14 10.1 3.59 105 104
+    24/on-4       0 0 0 0.229 0.126 0.173 10.7 3.76 84 134
+    24/on-2       0 0 0 0.445 0.181 0.199 15.3 4.77 103 109
+    24/on-2       0 0 0 0.422 0.23 0.247 16.1 5.19 108 96
+    24/on-2       0 0 0 0.396 0.174 0.172 16.6 5.37 86 96
+    own/24/on-8   0 0 0 0.226 0.14 0.165 22.5 8.13 104 121
+    own/24/on-8   0 0 0 0.22 0.161 0.166 22.5 8.02 110 111
+    own/24/on-8   0 0 0 0.257 0.137 0.145 23 8.39 110 122
+    own/24/on-4   0 0 0 0.312 0.157 0.174 32.7 10.3 80 96
+    own/24/on-4   0 0 0 0.247 0.159 0.157 31.7 10.1 81 95
+    own/24/on-4   0 0 0 0.293 0.158 0.161 33.3 10.9 107 102
+    own/24/on-2   0 0 0 0.439 0.2 0.252 37.6 10.2 120 103
+    own/24/on-2   0 0 0 0.433 0.175 0.257 36.3 9.67 119 91
+    own/24/on-2   0 0 0 0.443 0.187 0.173 36.5 9.5 73 101
+    outage/daemon 29.9 582 0 0 68 92 249
+    outage/daemon 29.9 580 0 0 71 80 215
+    outage/daemon 29.9 460 0 0 82 101 236
+
+Then 00137aa ran by itself, one host at a time. In the second run of each, the VM's CPUs waited 30 s in all for their host. In the others they waited under 0.1 s.
+
+    1024/on-8     0 0 0 2.05 0.422 0.537 140 45.5 66 146
+    1024/on-8     0 0 0 3.12 0.581 0.937 185 60.3 55 157
+    1024/on-8     0 0 0 2.25 0.557 0.5 146 46.5 65 155
+    1024/on-4     0 0 0 4.12 1.07 1.38 150 57.8 61 282
+    1024/on-4     1 1.14 0 6.9 1.77 1.79 200 77.8 60 469
+    1024/on-4     0 0 0 4.81 1.04 1.25 161 61.2 71 233
+    own/1024/on-8 1 0.681 0 2.49 0.465 0.592 252 73.8 110 186
+    own/1024/on-8 0 0 0 3.73 0.672 0.908 305 84.2 118 169
+    own/1024/on-8 0 0 0 2.77 0.43 0.664 238 69.9 114 162
+
+### The other hosts, at 3ee160c
+
+Each 512 ran alone. The four 256s ran side by side, and then the loops, the 128 and `agent`. The six `long` hosts had `--seconds 200`, side by side.
+The VM's CPUs waited 11 s in all for their host in 0.5.0's first run, and about 2 s in each other. 0.5.0:
+
+    512/boot        0 0 0 1.53 0.738 0.913 121 36.4 97 316 12.4 62.1
+    512/boot        0 0 0 1.33 0.801 0.788 96.8 27.2 116 219 12.6 65
+    512/boot        0 0 0 1.24 0.82 0.888 97.8 28.2 98 204 12.5 67.2
+    512/crashes     0 0 0 1.76 0.803 0.81 168 50.5 98 184 12.3 61 2 22.6
+    512/crashes     0 0 0 1.49 0.761 0.686 136 40.7 99 189 12.7 65.2 1.99 26.9
+    512/crashes     0 0 0 1.25 0.767 0.783 143 42.8 97 217 12.6 65.7 2 26
+    512/churn       0 0 0 1.44 0.859 1.26 181 98.2 105 262 11.9 56.3 64 50.1 1.29 0
+    512/churn       0 0 0 1.54 0.988 1.24 165 91.9 104 321 12.1 59.1 64 0.482 1.02 0
+    512/churn       0 0 0 1.4 0.898 1.13 163 90.7 102 281 12.1 59.7 64 3.05 1.16 0
+    own/512/crashes 0 0 0 1.64 0.701 0.931 217 57.2 168 200 12 62.2 1.99 30
+    own/512/crashes 0 0 0 1.58 0.696 0.786 194 50.9 160 192 12.7 64.8 1.99 25.4
+    own/512/crashes 0 0 0 1.43 0.673 0.864 195 50.6 162 197 12.4 64.5 1.99 28.7
+    256/on-4        0 0 0 1.3 0.435 0.563 43.5 9.74 90 148
+    256/on-4        0 0 0 1.32 0.452 0.6 45.6 10.7 91 162
+    256/on-4        0 0 0 1.28 0.446 0.525 45.7 10.3 109 146
+    own/256/on-4    0 0 0 1.19 0.689 0.634 121 28.7 124 161
+    own/256/on-4    0 0 0 1.27 0.416 0.545 121 29.2 148 124
+    own/256/on-4    0 0 0 1.3 0.439 0.559 118 28.7 129 153
+    own/256/bare    0 0 0 1.79 0.787 1.07 122 28.9 142 226
+    own/256/bare    0 0 0 1.8 0.975 0.963 118 28 127 291
+    own/256/bare    0 0 0 1.89 0.91 0.866 122 28.6 144 211
+    256/bare        0 0 0 1.8 0.837 0.984 48.7 10.9 85 201
+    256/bare        0 0 0 1.82 0.779 0.938 49.7 11.2 88 218
+    256/bare        0 0 0 1.87 0.959 0.896 50.6 11.3 109 216
+    agent           14 2.48 10 97 90
+    agent           17.1 2.49 10 95 156
+    agent           14.2 2.48 10 98 72
+    128/on-2        0 0 0 1.56 0.6 0.445 50.9 10 83 264
+    128/on-2        0 0 0 1.38 0.582 0.511 47.4 9.62 96 242
+    128/on-2        0 0 0 1.53 0.566 0.495 47.2 9.45 123 189
+    loops/busy      0 0 0 2.39 1.07 1.07 21.6 4.12 293 526 17.5 2535 25.2
+    loops/busy      0 0 0 2.12 1 1.02 21.7 4.14 400 450 17.4 3851 23.5
+    loops/busy      0 0 0 2.18 1.04 1 21.8 3.86 318 413 17 2507 23.5
+    loops/drawn     1 1.05 0 2.8 1.65 2.64 16.7 3.86 112 463 2.83 1236 23.9
+    loops/drawn     1 1.07 0 2.74 2.45 2.9 19.6 3.67 115 361 2.48 37516 21.3
+    loops/drawn     0 0 0 0.892 1.63 1.78 10.2 2.21 116 210 2.39 28263 22.2
+    loops/staggered 2 4.81 0 4.26 3.51 none 40.9 5.84 530 561 9.36 1902 23.2
+    loops/staggered 3 6.43 0 3.3 6.52 4.22 41.3 5.78 350 559 9.71 29676 22.9
+    loops/staggered 3 10.9 0 4.21 3.86 5.31 40.2 5.03 520 687 7.9 37008 18.9
+
+3ee160c:
+
+    512/boot            0 0 0 0.52 0.164 0.217 108 47.5 67 133 12.8 66.8
+    512/boot            0 0 0 0.517 0.175 0.327 110 48.6 67 133 12.8 65.6
+    512/boot            0 0 0 0.561 0.279 0.26 102 45.1 64 134 12.8 67.8
+    512/crashes         0 0 0 0.535 0.191 0.223 167 56 65 142 12.7 65.1 1.71 1003
+    512/crashes         0 0 0 0.51 0.333 0.204 165 60 65 144 12.8 67.1 2 327
+    512/crashes         0 0 0 0.522 0.185 0.195 157 59.7 65 126 12.8 67.8 2 10.8
+    512/churn           0 0 0 0.605 0.238 0.422 151 78.1 70 165 12.8 62.2 64 4.13 0.542 0
+    512/churn           0 0 0 0.508 0.164 0.278 139 72.8 64 144 12.7 62.9 64 1.74 0.449 0
+    512/churn           0 0 0 0.484 0.192 0.32 147 75.1 65 147 12.7 61.7 64 0.725 0.46 0
+    own/512/crashes     0 0 0 0.557 0.26 0.28 273 85.7 115 141 12.8 65.2 1.99 30.6
+    own/512/crashes     0 0 0 0.509 0.359 0.234 240 78.2 114 146 12.8 68.3 2 11
+    own/512/crashes     0 0 0 0.563 0.212 0.238 233 66.6 121 152 12.8 66 2 1002
+    256/on-4            0 0 0 0.899 0.235 0.212 34.3 11.5 50 101
+    256/on-4            0 0 0 0.982 0.221 0.276 35.7 12.4 61 168
+    256/on-4            0 0 0 0.983 0.253 0.258 35.2 14.1 72 132
+    own/256/on-4        0 0 0 0.985 0.27 0.256 115 42.9 79 105
+    own/256/on-4        0 0 0 1.02 0.273 0.252 112 43.3 104 121
+    own/256/on-4        0 0 0 1.06 0.257 0.25 112 44.8 104 126
+    own/256/bare        0 0 0 2.03 0.737 0.979 123 30.2 117 294
+    own/256/bare        0 0 0 1.96 0.805 0.777 120 29.8 115 225
+    own/256/bare        0 0 0 2.39 0.709 1.43 120 29.8 116 240
+    256/bare            0 0 0 2.02 0.613 1.32 51 12.1 62 235
+    256/bare            0 0 0 1.88 0.587 0.889 50.2 12.1 79 273
+    256/bare            0 0 0 1.88 0.646 1.11 51 11.9 92 191
+    agent               9.74 0.979 6 60 79
+    agent               8.76 0.979 6 54 74
+    agent               8.8 0.981 6 63 84
+    loops/drawn         0 0 0 0.649 0.337 0.348 6.69 3.07 93 103 4.86 1354 32.8
+    loops/drawn         0 0 0 0.696 0.28 0.378 10.5 5.38 53 121 9.95 1259 31.6
+    loops/drawn         0 0 0 0.48 0.214 0.501 10.7 5.03 65 144 40.4 32906 34.1
+    loops/staggered     0 0 0 0.962 0.213 0.452 6.64 2.71 100 116 7.24 1503 32.5
+    loops/staggered     0 0 0 0.806 0.144 0.37 6.2 2.63 105 113 4.08 21255 31.8
+    loops/staggered     0 0 0 1.01 0.16 0.5 5.79 2.2 104 106 4.49 36934 32
+    128/on-2            0 0 0 1.04 0.322 0.327 25.9 11.7 107 99
+    128/on-2            0 0 0 1.07 0.356 0.391 25.7 12.1 105 107
+    128/on-2            0 0 0 1.03 0.299 0.279 22.7 10.5 101 90
+    loops/busy          0 0 0 1.58 0.335 0.475 12.7 9 66 142 11.1 1661 32.1
+    loops/busy          0 0 0 1.04 0.194 0.513 8.91 5.65 101 98 4.02 1476 31.7
+    loops/busy          0 0 0 0.938 0.201 0.518 7.41 4.86 71.5 115 3.52 1600 31.4
+    own/agent           9.16 0.979 6 72 84
+    own/agent           8.88 0.979 6 74 76
+    own/agent           9.53 0.979 6 75 91
+    own/loops/drawn     0 0 0 0.854 0.169 0.327 32.4 17.9 110 189 160 37664 47
+    own/loops/drawn     0 0 0 0.687 0.3 0.415 29.7 11.9 113 177 10.1 15809 31.7
+    own/loops/drawn     0 0 0 0.759 0.321 0.361 27 11.3 116 147 53.5 1697 33.4
+    own/loops/staggered 0 0 0 1.5 0.186 0.362 21.3 10.2 118 117 8.05 1506 32.3
+    own/loops/staggered 0 0 0 0.293 0.183 0.367 16.6 6.71 107 122 10.6 25742 31.7
+    own/loops/staggered 0 0 0 0.785 0.152 0.414 19 7.97 116 144 5.06 24276 32.2
+    own/loops/busy      0 0 0 1.28 0.304 0.59 26.1 17.9 114 111 9.03 1599 32.1
+    own/loops/busy      0 0 0 0.953 0.241 0.456 22.5 15.6 103 161 11.1 1294 31.3
+    own/loops/busy      0 0 0 1.13 0.271 0.518 25.1 16.6 100 190 6.21 1372 31.5
+    own/128/on-2        0 0 0 1.12 0.381 0.398 89 44.2 118 137
+    own/128/on-2        0 0 0 1.04 0.309 0.355 77.1 37 114 134
+    own/128/on-2        0 0 0 0.854 0.183 0.372 76.6 36.6 69 89
+    long/24/on-8        0 0 0 0.221 0.132 0.135 6.36 2.38 59 99
+    long/24/on-8        0 0 0 0.23 0.119 0.149 5.92 2.19 55 132
+    long/24/on-8        0 0 0 0.297 0.119 0.142 6.22 2.32 59 101
+    long/own/24/on-8    0 0 0 0.289 0.162 0.156 21.5 7.75 106 113
+    long/own/24/on-8    0 0 0 0.328 0.15 0.161 20.2 7.27 100 124
+    long/own/24/on-8    0 0 0 0.255 0.149 0.158 21.2 7.63 108 125
+    long/24/on-4        0 0 0 0.281 0.13 0.266 9.56 3.18 57 101
+    long/24/on-4        0 0 0 0.256 0.276 0.168 9 2.9 58 99
+    long/24/on-4        0 0 0 0.303 none 0.151 9.34 3.06 60 118
+    long/own/24/on-4    0 0 0 0.301 none 0.172 32.1 10.1 89 101
+    long/own/24/on-4    0 0 0 0.287 none 0.188 31.1 9.77 105 138
+    long/own/24/on-4    0 0 0 0.326 none 0.176 32.4 10.3 104 114
+    long/24/on-2        0 0 0 0.535 0.196 0.211 15.2 4.55 95 91
+    long/24/on-2        0 0 0 0.444 0.177 0.211 14.7 4.23 98 124
+    long/24/on-2        0 0 0 0.429 0.192 0.211 15 4.51 97 107
+    long/own/24/on-2    0 0 0 0.48 0.248 0.262 36 9.56 114 100
+    long/own/24/on-2    0 0 0 0.407 0.181 0.207 34.2 8.42 69 108
+    long/own/24/on-2    0 0 0 0.499 0.201 0.231 36.2 9.65 115 112
+
+### The missing pauses
+
+These seven hosts of 3ee160c ran side by side for 200 s, once. The last column is how many guests the watcher saw leave SYNCED at the pause.
+
+    a spare core for two hosts
+    24/on-4      0 0 0 0.269 none 0.177 9.49 3.14 55 113    5
+    own/24/on-4  0 0 0 0.214 none 0.173 32.1 10.1 98 120    6
+    24/on-2      0 0 0 0.462 0.142 0.227 15.6 4.77 65 116   24
+    own/24/on-2  0 0 0 0.43 0.174 0.209 35.7 9.2 69 98      24
+    spare cores of its own
+    24/on-4      0 0 0 0.24 0.161 0.174 9.57 3.22 61 98     24
+    own/24/on-4  0 0 0 0.281 0.161 0.174 32.3 10.3 107 118  24
+    own/24/on-4  0 0 0 0.267 0.173 0.173 31.9 10.2 103 110  24
+
+No guest stayed out: the longest spell was 0.27 s. The suite waits to see each guest return, and its watcher had not seen most of them leave.
+We take it that the two suites, which have a real-time priority, kept the watcher off that core just then. So give each host a spare core of its own.
+
+## Two earlier series, at 78684ca
+
+### What went wrong
 
 - The first series was meant to have the packaged priority. At that commit `--real-time` defaulted to `none`, which overrode each goal's own setting. The guests beside real-time loops gave it away, by never being SYNCED.
   The second series named the priority. It had no time for `512/boot`, `512/churn`, `24/on-4` and `24/on-2`, or for 0.5.0's smaller hosts. So the changelog's CPU for those compares across the series.
