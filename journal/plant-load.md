@@ -72,3 +72,9 @@ So the mover now holds the watch until the daemon has gone. With 80 guests on 5 
 
 **The second itself is still unexplained.** It did not come in 900 kills on those 5 cores before the change, 64 of them beside 2.5 GB of writes. There the kernel's workers had other cores to run on.
 Both cases came in the first run of a series, so a flush behind a fresh build is a second suspect. The benchmark now prints where the threads wait if a death takes 200 ms.
+
+## The late crash, looked for again
+
+The quiet benchmark still had a crash that came a second late, in 2 runs of 6, and reported no slow death in either. So the delay may lie in the harness.
+We timed each of its steps: reading the CPU time, the kill, the end, the reaping, the start and the next launch. In 420 crashes with 512 guests on another VM, none was over 77 ms late, and no guest dropped out. The cause is still not known.
+The pauses that followed those two runs took 0.36 and 0.62 s, which is over the target. The first ran beside a build. The [memory of gaps](entering.md#remembering-the-gaps) may have a share in that, and was not measured apart.
