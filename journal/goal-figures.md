@@ -365,7 +365,7 @@ We take it that the two suites, which have a real-time priority, kept the watche
 
 ## The columns
 
-A line is one run. A host's begins with: dropouts; s outside SYNCED; guests never SYNCED; s after the boot, the pause and the restart; CPU in all and the daemon's, %; median bound and worst error, ns. `none` is not within 8 s, or no reading.
+A line is one run. A host's begins with: the worst guest's dropouts; s outside SYNCED; guests never SYNCED; s after the boot, the pause and the restart; CPU in all and the daemon's, %; median bound and worst error, ns. `none` is not within 8 s, or no reading.
 
 - `512` adds million stamps a second, and % of ticks fired. Then come faults a second, and the latest one's delay in ms. The churn ends with its slowest newcomer in s, and the newcomers' dropouts.
 - `loops` adds hold-ups over 50 µs a second, the longest and the median in µs, and then the first two of those before cotime started.

@@ -2,7 +2,7 @@
 
 **Found by** the benchmark of the goals. **Open.**
 
-**How it shows.** 1,024 guests boot at once. With shared oscillators on 4 cores, four dropped out in one quiet run of three, and the worst was out for 1.14 s. With own oscillators on 8 cores, one did in one run of three, for 0.68 s.
+**How it shows.** 1,024 guests boot at once. With shared oscillators on 4 cores, four dropped out in one run of three, and the worst was out for 1.14 s. In that run the VM lost much time to its own host. With own oscillators on 8 cores, one did in one run of three, for 0.68 s.
 No reading was wrong, and no guest dropped out once the boot was over.
 
 **Cause.** [A trace on 8 cores](../lingering.md#dropouts-in-a-boot-of-768) showed agents that waited up to 770 ms for a core just after entering SYNCED. These two runs were not traced, and we take them to be the same.
