@@ -97,7 +97,7 @@ The proof now starts from that round's own limits too. The same hosts have 173, 
 ## Remembering the gaps
 
 The extra dropouts came from guests that proved their margin between two gaps. A marker had wiped out their longest gap, though they had watched the same host for seconds before it.
-A marker voids what is known of the counter, but says nothing of the host's load. So we tried keeping the gaps. Each row is the three harsh loads on 400 hosts, from seed 1.
+A marker voids what is known of the counter, but says nothing of the host's load. So we tried keeping the gaps. Each row is the three harsh loads on 400 hosts, from seed 1. experiments/streams has those loads, and most of the rules in `gap-memory.patch`.
 
 | | dropouts | in all | the worst guest's mean time outside, s |
 |---|---|---|---|

@@ -34,7 +34,8 @@ def cpu_ms(agent: Process) -> tuple[float, float]:
             if "timing" in (thread / "comm").read_text():
                 timing += int((thread / "schedstat").read_text().split()[0]) / 1e6
     children = Path(f"/proc/{agent.pid}/task/{agent.pid}/children")
-    pids = [agent.pid, *map(int, children.read_text().split())] if children.exists() else with_children([agent])
+    pids = ([agent.pid, *map(int, children.read_text().split())] if children.exists()
+            else with_children([agent]))
     return 1e3 * sum(map(cpu_seconds, pids)) - timing, timing
 
 
