@@ -1,4 +1,4 @@
-// Fires once a millisecond, at the same instant in every guest of a host. It follows docs/real-time.md.
+// Fires once a millisecond, at the same instant in every guest of a host. It follows docs/guide/real-time.md.
 //
 // An axis needs time to stop, so it goes safe while the clock is still SYNCED: as soon as SYNCED may end
 // within that time, or at once on a disruption. It prints a line for each event, and stops on SIGINT or

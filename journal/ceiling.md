@@ -8,7 +8,7 @@ Ties, leads, witnesses, waits for unsettled entries, `PATH.last` and stopped clo
 We knew that the design was the limit, because three batches of fixes each added a rule and left another case open. Seven known issues still broke order, and six left the clock standing up to seconds ahead.
 A read could wait 50 ms. It took 1.7 times as long as `clock_gettime`, and 40 times as long when 16 threads shared a handle.
 
-**The decision: readers share one word, the ceiling, and the guess goes.** [docs/clock-page.md](../docs/clock-page.md) has the protocol.
+**The decision: readers share one word, the ceiling, and the guess goes.** [docs/internals/clock-page.md](../docs/internals/clock-page.md) has the protocol.
 The agent's side is in [ceiling-model.md](ceiling-model.md), [lost-files.md](lost-files.md), [consent.md](consent.md) and [ceiling-upgrade.md](ceiling-upgrade.md).
 
 ## Trials made beforehand

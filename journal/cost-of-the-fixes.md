@@ -27,7 +27,7 @@ The three rows ran side by side, each on its own cores. Every run is listed, in 
 
 In the second run with the fixes, the VM's CPUs waited 5.2 s in all for the cloud's. In the other five they waited under 1 s.
 
-The reads pay for [each handle's mark](../docs/clock-page.md#a-handles-mark), which is one compare-and-swap on a line that all the handle's threads share. We had guessed "much more" for 16 threads, and it is 28 times. They read without a pause, which no sampler does, but a real-time thread should not share its handle with such a loop.
+The reads pay for [each handle's mark](../docs/internals/clock-page.md#a-handles-mark), which is one compare-and-swap on a line that all the handle's threads share. We had guessed "much more" for 16 threads, and it is 28 times. They read without a pause, which no sampler does, but a real-time thread should not share its handle with such a loop.
 Boots and CPU did not change by more than the runs differ.
 
 ## Again at e626ced

@@ -305,7 +305,7 @@ It had 2.76 billion readings and 27,973 acknowledged saves. The slowest recovery
 - **The stated limit of a page deleted while no agent ran** was met by two guests, in 14 episodes of a thread. They went back by at most 7.6 and 7.4 ms. One new handle also read UNSYNCED, for 2 ms.
 - Nothing else was broken, and the limit of a new region was not met.
 
-**The breach was not fixed: it is now a [stated limit](../docs/clock-page.md#order-across-a-jump).** The check still fails on it.
+**The breach was not fixed: it is now a [stated limit](../docs/internals/clock-page.md#order-across-a-jump).** The check still fails on it.
 An unbounded agent takes a host's time that has changed since its last look for the present, though it may be up to 1 s old.
 The next marker then puts the clock ahead by that age. `stale-host-time.toml` makes the age 0.5 s, and the clock led by 0.5 s; with 0.2 s it led by 0.2 s. Seven earlier schedules did not show it.
 Those readings were unbounded and in order, and SYNCED was back in time. But the manual then said only that the clock stands at the marker's date plus the bound.
@@ -434,7 +434,7 @@ judged each change against the design and the manual. No change was made to hide
 | `handle_order` | Right to delete | Unchanged. `never_backwards` includes the thread's own last reading |
 
 Each narrower rule has a case in `test_excuses.py`. None raised a false alarm in the rounds below.
-Every promise of docs/promises.md is checked, or listed in tests/audit/README.md as tested elsewhere. Two things are checked only loosely: an untrusted cycle's pace,
+Every promise of docs/reference/promises.md is checked, or listed in tests/audit/README.md as tested elsewhere. Two things are checked only loosely: an untrusted cycle's pace,
 to half a second, and the number of epochs that one loss may begin, which has no limit.
 
 ### The last rounds
@@ -454,7 +454,7 @@ No reading went back or lay outside its bound, and none of 79,086 acknowledged s
 - **One lost page was counted up to three times.** Three threads of one handle followed at once, and those that lost the race counted the disruption again, up to 55 ms later.
   One such count fell just before a wait's first reading, so the wait returned LATE with a higher count than its caller had seen. `4c608bf` counts only while the handle is still on the old page. A window of a few instructions remains.
 - **Five clocks stood for 4.9 to 6.6 s, unbounded.** The guests were marked in a pause, with their agents dead. The regions were deleted 20 ms after the agents were launched again.
-  The daemon was stopped, ran for half a second, and was then dead for 5.7 s. This is the limit that [the manual states](../docs/clock-page.md#a-lost-page-or-region). It is **open,** and the check still fails on it.
+  The daemon was stopped, ran for half a second, and was then dead for 5.7 s. This is the limit that [the manual states](../docs/internals/clock-page.md#a-lost-page-or-region). It is **open,** and the check still fails on it.
 - **`cotime mark` exited 0, and missed the readers of 11 guests.** Their pages were deleted, their agents killed and the daemon restarted, and a copy replaced each region.
   The copy still said that an agent had led the readers over, as one had at an earlier loss. So the tool left the readers' own region alone. One guest stayed SYNCED through three markers,
   and had its dropout 25 s after the first. Its counter ran on, so no reading was wrong, but a frozen counter would have made them so. `copied-region.toml` shows it in 20 s. It is **open.**

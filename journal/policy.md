@@ -6,7 +6,7 @@ Release 0.2.0 decided when to be SYNCED by three mechanisms, with 42 constants b
 that had once failed, and several served a recovery target of 100 ms. That made ferrowind.toml better and other loads worse. Drawn paths showed it: the guest entered SYNCED on
 a proof too young to keep it.
 
-The new policy has one quantity, the holdover margin, and [five rules](../docs/synchronization.md#the-policy). In virtual time, on 500 drawn paths of 4 guests and 25 s (seeds from 200,000):
+The new policy has one quantity, the holdover margin, and [five rules](../docs/internals/synchronization.md#the-policy). In virtual time, on 500 drawn paths of 4 guests and 25 s (seeds from 200,000):
 
 | | hosts with a broken promise | with an avoidable dropout | dropouts | worst guest outside SYNCED, mean | recovery, median / p90 / worst | worst error, median |
 |---|---|---|---|---|---|---|

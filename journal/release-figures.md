@@ -166,7 +166,7 @@ Unless stated, every row was measured at commit 5b42fe6. The release adds three 
 virtual time, and parts of `recovery`, `hidden` and `uneven`; ranges cover both commits. Only the model's silent row was measured after the third, at 0702cd1.
 
 Settings are the defaults unless a row says otherwise, and guests are processes. A figure is the worst guest's, as the range of three or more runs with fresh seeds. Misses are in **bold**.
-True error is taken at the far end of a [bracket](../docs/report.md#how-a-reading-is-judged), so even a perfect clock shows 41 to 90 ns at p99 and 120 to 130 ns at worst.
+True error is taken at the far end of a [bracket](../docs/reference/report.md#how-a-reading-is-judged), so even a perfect clock shows 41 to 90 ns at p99 and 120 to 130 ns at worst.
 No reading was wrong in any run. Recovery broke its promise once in `ferrowind`, and in a crowd on too few cores; each is told under its table.
 
 ### A plant's host through its faults (`ferrowind`)
@@ -393,7 +393,7 @@ Ten minutes of 24 guests take 9.47 to 13.3 s to simulate with 400 events, and 9.
 | revert or live migration, 10 times each | 0.20 to 0.31 |
 | a marked stop, a daemon's restart, a guest's suspend | 0.15 to 0.20 |
 
-With the shipped [chrony configuration](../docs/chrony.md), an emulated guest's system clock stayed within 143 ns of cotime's UTC, by comparisons good to about 270 ns. It was back within 1 µs
+With the shipped [chrony configuration](../docs/guide/chrony.md), an emulated guest's system clock stayed within 143 ns of cotime's UTC, by comparisons good to about 270 ns. It was back within 1 µs
 0.89 s after a marked pause (`tests/utc/test_chrony_in_vm.py`, once, at commit 880e8e6).
 
 ### One Prometheus for 400 hosts

@@ -31,7 +31,7 @@ These are still open. Each came once in the whole soak:
 
 | seed | what was seen |
 |---|---|
-| 394405850 | Back by 42 ms. The folder of regions was remounted while the daemon was dead, so a marker had no date, and the counter jumped back. `docs/clock-page.md` lists this limit |
+| 394405850 | Back by 42 ms. The folder of regions was remounted while the daemon was dead, so a marker had no date, and the counter jumped back. `docs/internals/clock-page.md` lists this limit |
 | 3513871168 | SYNCED ended before its promise with no disruption, as the agent moved to a new region. We suspect that the one model which said so was never published. A withdrawal is now repeated until it is, but we could not reproduce the failure |
 | 2467009302 | Back by 1.3 s from one epoch to the next. The region was cut short 15 ms after a marked pause. That is a listed limit too |
 | 818062148 | 14 ms too far ahead after a second marker, with the daemon dead and both files lost. Not traced |

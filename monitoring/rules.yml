@@ -11,7 +11,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The daemon of {{ $labels.instance }} does not answer; its guests live on their holdover margin"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimedaemondown
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimedaemondown
       - alert: CotimeGuestCoasting
         expr: >-
           cotime_guest_coasting_seconds > 0
@@ -20,7 +20,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has no exchanges, and stays SYNCED for at most {{ $value | humanizeDuration }}"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestcoasting
 
   - name: cotime-hosts
     rules:
@@ -30,7 +30,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No metrics from {{ $labels.instance }}, so nothing is known of its guests"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostunreachable
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostunreachable
       - alert: CotimeReferenceBroken
         expr: >-
           cotime_host_reference_state != 0 or increase(cotime_host_reference_alarms_total[5m]) > 0
@@ -38,14 +38,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The reference clock of {{ $labels.instance }} failed, stepped or was steered too hard"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimereferencebroken
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimereferencebroken
       - alert: CotimeHostClockUnsynchronized
         expr: cotime_host_clock_synchronized == 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "The system clock of {{ $labels.instance }} follows nothing, so its guests' UTC may be far off"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostclockunsynchronized
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostclockunsynchronized
       - alert: CotimeHostClockBroke
         expr: >-
           cotime_host_clock_limit_state == 2
@@ -55,14 +55,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The system clock of {{ $labels.instance }} stepped or broke steering_limit_ppm"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostclockbroke
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostclockbroke
       - alert: CotimeHostSourceLost
         expr: cotime_host_source_state > 1
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "The time daemon of {{ $labels.instance }} has lost its source, or cannot be asked"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostsourcelost
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostsourcelost
       # If a switch or another host takes a dead grandmaster's place, ptp4l still follows something.
       - alert: CotimeGrandmasterDegraded
         expr: >-
@@ -72,7 +72,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} follows a grandmaster of a worse class than before"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegrandmasterdegraded
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimegrandmasterdegraded
       # If your hosts are on several PTP networks, add the label that tells them apart to both lists.
       - alert: CotimeGrandmastersDiffer
         expr: count by (job) (count by (job, source) (cotime_host_source_info{program="ptp4l",source!=""})) > 1
@@ -80,27 +80,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The hosts follow {{ $value }} different grandmasters"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegrandmastersdiffer
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimegrandmastersdiffer
       - alert: CotimeUtcDroppedOut
         expr: cotime_host_since_utc_dropout_seconds < 300
         labels: {severity: warning}
         annotations:
           summary: "UTC and TAI left SYNCED for all guests of {{ $labels.instance }}"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeutcdroppedout
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeutcdroppedout
       - alert: CotimeHostShortfall
         expr: cotime_host_shortfalls > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The daemon of {{ $labels.instance }} lacks something that it needs; `cotime doctor` names it"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostshortfall
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostshortfall
       - alert: CotimeRingAbused
         expr: rate(cotime_host_rejected_total[2m]) + rate(cotime_host_overflows_total[2m]) > 10
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A guest of {{ $labels.instance }} floods or damages the shared ring"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeringabused
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeringabused
 
   - name: cotime-guests
     rules:
@@ -130,7 +130,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left SYNCED: {{ $labels.cause }}"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestdroppedout
       - alert: CotimeGuestPlannedDropout
         expr: >-
           increase(cotime_guest_dropouts_by_cause_total{cause="marker"}[5m]) > 0
@@ -139,7 +139,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was paused or restored, and marked"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestplanneddropout
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestplanneddropout
       - alert: CotimeGuestFoundWrong
         expr: >-
           changes(cotime_guest_wrong_stretches_total[5m]) > resets(cotime_guest_wrong_stretches_total[5m])
@@ -148,14 +148,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} gave readings that it later took back; `cotime events` says when"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestfoundwrong
       - alert: CotimeGuestNotSynced
         expr: cotime_guest_status >= 0 < 2
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} is not SYNCED"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestnotsynced
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestnotsynced
       # A marker excuses a silence unless that has paged already. A margin does so for 5 minutes, since it is only
       # an upper limit.
       - alert: CotimeGuestSilent
@@ -168,7 +168,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has no working agent, or is paused or off"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestsilent
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestsilent
       # A VM has its region from its launch, and its agent only once it has booted.
       - alert: CotimeGuestHasNoAgent
         expr: cotime_guest_status == -3
@@ -176,7 +176,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No agent has run in {{ $labels.guest }} on {{ $labels.instance }}"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnoagent
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguesthasnoagent
       # The host cannot tell a long pause from a guest that runs on with a dead agent.
       - alert: CotimeGuestStillPaused
         expr: cotime_guest_marked == 1
@@ -184,25 +184,25 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was marked, and has not run since"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegueststillpaused
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimegueststillpaused
       - alert: CotimeGuestGone
         expr: (cotime_guest_status offset 5m unless cotime_guest_status) and on (instance) up{job="cotime"} == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was shut down, saved or moved"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestgone
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestgone
       - alert: CotimeGuestNeedsNewEpoch
         expr: cotime_guest_needs_new_epoch == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} waits for `cotime new-epoch`"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestneedsnewepoch
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestneedsnewepoch
       - alert: CotimeGuestRebooted
         expr: guest:cotime_rebooted:5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} booted again"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestrebooted
       - alert: CotimeGuestAssumptionFalse
         expr: >-
           changes(cotime_guest_contradictions_total[5m]) > resets(cotime_guest_contradictions_total[5m])
@@ -211,20 +211,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left its envelope or its declared floors"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestassumptionfalse
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestassumptionfalse
       - alert: CotimeGuestSettingFailed
         expr: cotime_guest_failed_settings > 0 or cotime_guest_oscillator == 2
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has dropped an assumption; `cotime doctor` names it"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestsettingfailed
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestsettingfailed
       - alert: CotimeGuestShortfall
         expr: cotime_guest_shortfalls > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The agent of {{ $labels.guest }} on {{ $labels.instance }} lacks something that it needs; `cotime doctor` names it"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestshortfall
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestshortfall
       # Every guest rides out 0.4 s. One pause shows in one scrape, so these ask for a quarter of them.
       - alert: CotimeGuestStarved
         expr: quantile_over_time(0.75, cotime_guest_overdue_seconds[2m]) > 0.4
@@ -232,28 +232,28 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The agent of {{ $labels.guest }} on {{ $labels.instance }} does not get a CPU when its rounds are due"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegueststarved
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimegueststarved
       - alert: CotimeGuestUnserved
         expr: quantile_over_time(0.75, cotime_guest_unserved_seconds[2m]) > 0.4
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} runs, but the daemon has no CPU on which to answer it"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestunserved
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestunserved
       - alert: CotimeGuestNearLimit
         expr: cotime_guest_widest_recent_error_bound_seconds > 0.9e-6 <= 1e-6
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} is SYNCED with under 100 ns to spare"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestnearlimit
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestnearlimit
       - alert: CotimeGuestHasNoMarker
         expr: cotime_guest_has_marker == 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} cannot be SYNCED, since nobody vouches for its counter"
-          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnomarker
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguesthasnomarker
 
   # The dashboard's fleet graphs read these, and so a series for each host rather than for each guest.
   - name: cotime-by-host

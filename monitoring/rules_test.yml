@@ -15,7 +15,7 @@ tests:
         alertname: CotimeHostUnreachable
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: critical}
-            exp_annotations: {summary: "No metrics from north, so nothing is known of its guests", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostunreachable"}
+            exp_annotations: {summary: "No metrics from north, so nothing is known of its guests", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostunreachable"}
 
   - name: a reference steps between scrapes, and another stays unreadable
     interval: 15s
@@ -31,14 +31,14 @@ tests:
         alertname: CotimeReferenceBroken
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: critical}
-            exp_annotations: {summary: "The reference clock of north failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimereferencebroken"}
+            exp_annotations: {summary: "The reference clock of north failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimereferencebroken"}
           - exp_labels: {job: cotime, instance: south, severity: critical}
-            exp_annotations: {summary: "The reference clock of south failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimereferencebroken"}
+            exp_annotations: {summary: "The reference clock of south failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimereferencebroken"}
       - eval_time: 8m
         alertname: CotimeReferenceBroken
         exp_alerts:
           - exp_labels: {job: cotime, instance: south, severity: critical}
-            exp_annotations: {summary: "The reference clock of south failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimereferencebroken"}
+            exp_annotations: {summary: "The reference clock of south failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimereferencebroken"}
 
   - name: a guest floods the ring
     interval: 15s
@@ -52,7 +52,7 @@ tests:
         alertname: CotimeRingAbused
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "A guest of north floods or damages the shared ring", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeringabused"}
+            exp_annotations: {summary: "A guest of north floods or damages the shared ring", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeringabused"}
 
   - name: a dropout falls between two scrapes
     interval: 15s
@@ -67,7 +67,7 @@ tests:
         alertname: CotimeGuestDroppedOut
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: daemon_silent, severity: critical}
-            exp_annotations: {summary: "press on north left SYNCED: daemon_silent", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+            exp_annotations: {summary: "press on north left SYNCED: daemon_silent", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestdroppedout"}
       - {eval_time: 1m, alertname: CotimeGuestPlannedDropout, exp_alerts: []}
       - {eval_time: 2m, alertname: CotimeGuestNotSynced, exp_alerts: []}
       - {eval_time: 7m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
@@ -86,13 +86,13 @@ tests:
         alertname: CotimeGuestStillPaused
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north was marked, and has not run since", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegueststillpaused"}
+            exp_annotations: {summary: "press on north was marked, and has not run since", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimegueststillpaused"}
       - {eval_time: 22m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
       - eval_time: 22m
         alertname: CotimeGuestPlannedDropout
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: marker, severity: info}
-            exp_annotations: {summary: "press on north was paused or restored, and marked", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestplanneddropout"}
+            exp_annotations: {summary: "press on north was paused or restored, and marked", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestplanneddropout"}
 
   - name: a daemon dies just after the scrape at 10 s, and the warning leaves over half of 30 s
     interval: 10s
@@ -105,7 +105,7 @@ tests:
         alertname: CotimeDaemonDown
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The daemon of north does not answer; its guests live on their holdover margin", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimedaemondown"}
+            exp_annotations: {summary: "The daemon of north does not answer; its guests live on their holdover margin", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimedaemondown"}
       - {eval_time: 40s, alertname: CotimeHostUnreachable, exp_alerts: []}
 
   - name: guests that are still SYNCED have a daemon that hangs, or a dead agent
@@ -121,12 +121,12 @@ tests:
         alertname: CotimeGuestCoasting
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north has no exchanges, and stays SYNCED for at most 20s", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting"}
+            exp_annotations: {summary: "press on north has no exchanges, and stays SYNCED for at most 20s", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestcoasting"}
       - eval_time: 40s
         alertname: CotimeGuestCoasting
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: lathe, severity: warning}
-            exp_annotations: {summary: "lathe on north has no exchanges, and stays SYNCED for at most 20s", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting"}
+            exp_annotations: {summary: "lathe on north has no exchanges, and stays SYNCED for at most 20s", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestcoasting"}
 
   - name: one VM boots in two minutes, one never starts its agent, and one is shut down
     interval: 15s
@@ -144,13 +144,13 @@ tests:
         alertname: CotimeGuestHasNoAgent
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "No agent has run in press on north", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnoagent"}
+            exp_annotations: {summary: "No agent has run in press on north", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguesthasnoagent"}
       - {eval_time: 5m, alertname: CotimeGuestGone, exp_alerts: []}
       - eval_time: 7m
         alertname: CotimeGuestGone
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: drill, severity: warning}
-            exp_annotations: {summary: "drill on north was shut down, saved or moved", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestgone"}
+            exp_annotations: {summary: "drill on north was shut down, saved or moved", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestgone"}
 
   - name: a guest takes readings back, and widens its envelope
     interval: 15s
@@ -164,12 +164,12 @@ tests:
         alertname: CotimeGuestFoundWrong
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestfoundwrong"}
       - eval_time: 1m
         alertname: CotimeGuestSettingFailed
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north has dropped an assumption; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestsettingfailed"}
+            exp_annotations: {summary: "press on north has dropped an assumption; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestsettingfailed"}
 
   - name: a host's system clock steps, and then follows nothing
     interval: 15s
@@ -184,13 +184,13 @@ tests:
         alertname: CotimeHostClockBroke
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The system clock of north stepped or broke steering_limit_ppm", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostclockbroke"}
+            exp_annotations: {summary: "The system clock of north stepped or broke steering_limit_ppm", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostclockbroke"}
       - {eval_time: 10m, alertname: CotimeHostClockUnsynchronized, exp_alerts: []}
       - eval_time: 17m
         alertname: CotimeHostClockUnsynchronized
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The system clock of north follows nothing, so its guests' UTC may be far off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostclockunsynchronized"}
+            exp_annotations: {summary: "The system clock of north follows nothing, so its guests' UTC may be far off", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostclockunsynchronized"}
 
   - name: one host loses the grandmaster and then follows a switch, while another changes its NTP server
     interval: 15s
@@ -210,7 +210,7 @@ tests:
         alertname: CotimeHostSourceLost
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The time daemon of north has lost its source, or cannot be asked", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostsourcelost"}
+            exp_annotations: {summary: "The time daemon of north has lost its source, or cannot be asked", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostsourcelost"}
       - {eval_time: 105s, alertname: CotimeGrandmastersDiffer, exp_alerts: []}
       - {eval_time: 105s, alertname: CotimeGrandmasterDegraded, exp_alerts: []}
       - {eval_time: 5m, alertname: CotimeHostSourceLost, exp_alerts: []}
@@ -218,17 +218,17 @@ tests:
         alertname: CotimeGrandmasterDegraded
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "north follows a grandmaster of a worse class than before", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegrandmasterdegraded"}
+            exp_annotations: {summary: "north follows a grandmaster of a worse class than before", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimegrandmasterdegraded"}
       - eval_time: 5m
         alertname: CotimeGrandmastersDiffer
         exp_alerts:
           - exp_labels: {job: cotime, severity: warning}
-            exp_annotations: {summary: "The hosts follow 2 different grandmasters", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegrandmastersdiffer"}
+            exp_annotations: {summary: "The hosts follow 2 different grandmasters", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimegrandmastersdiffer"}
       - eval_time: 1m
         alertname: CotimeUtcDroppedOut
         exp_alerts:
           - exp_labels: {job: cotime, instance: south, severity: warning}
-            exp_annotations: {summary: "UTC and TAI left SYNCED for all guests of south", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeutcdroppedout"}
+            exp_annotations: {summary: "UTC and TAI left SYNCED for all guests of south", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeutcdroppedout"}
       - {eval_time: 6m, alertname: CotimeUtcDroppedOut, exp_alerts: []}
 
   - name: a reboot clears the counts, and is no dropout
@@ -243,7 +243,7 @@ tests:
         alertname: CotimeGuestRebooted
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted"}
+            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestrebooted"}
       - {eval_time: 2m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
 
   - name: a revert to a snapshot lowers the counts, and is neither a reboot nor a new fault
@@ -264,7 +264,7 @@ tests:
         alertname: CotimeGuestDroppedOut
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: daemon_silent, severity: critical}
-            exp_annotations: {summary: "press on north left SYNCED: daemon_silent", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+            exp_annotations: {summary: "press on north left SYNCED: daemon_silent", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestdroppedout"}
 
   - name: a power cut after which no count is lower than before, and a neighbour that stayed up
     interval: 15s
@@ -282,27 +282,27 @@ tests:
         alertname: CotimeGuestRebooted
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted"}
+            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestrebooted"}
       - eval_time: 2m
         alertname: CotimeGuestDroppedOut
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: agent_down, severity: critical}
-            exp_annotations: {summary: "press on north left SYNCED: agent_down", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+            exp_annotations: {summary: "press on north left SYNCED: agent_down", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestdroppedout"}
       - eval_time: 2m
         alertname: CotimeGuestPlannedDropout
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: marker, severity: info}
-            exp_annotations: {summary: "press on north was paused or restored, and marked", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestplanneddropout"}
+            exp_annotations: {summary: "press on north was paused or restored, and marked", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestplanneddropout"}
       - eval_time: 2m
         alertname: CotimeGuestFoundWrong
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestfoundwrong"}
       - eval_time: 2m
         alertname: CotimeGuestAssumptionFalse
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north left its envelope or its declared floors", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestassumptionfalse"}
+            exp_annotations: {summary: "press on north left its envelope or its declared floors", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestassumptionfalse"}
       - {eval_time: 8m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
     promql_expr_test:
       - {eval_time: 8m, expr: "guest:cotime_rebooted:5m", exp_samples: []}
@@ -317,7 +317,7 @@ tests:
         alertname: CotimeGuestRebooted
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted"}
+            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestrebooted"}
       - {eval_time: 31m, alertname: CotimeGuestRebooted, exp_alerts: []}
 
   - name: one guest holds over, and its neighbour's agent dies
@@ -332,12 +332,12 @@ tests:
         alertname: CotimeGuestNotSynced
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north is not SYNCED", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestnotsynced"}
+            exp_annotations: {summary: "press on north is not SYNCED", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestnotsynced"}
       - eval_time: 2m
         alertname: CotimeGuestSilent
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: lathe, severity: critical}
-            exp_annotations: {summary: "lathe on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestsilent"}
+            exp_annotations: {summary: "lathe on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestsilent"}
 
   - name: a guest meets a new host boot
     interval: 15s
@@ -350,7 +350,7 @@ tests:
         alertname: CotimeGuestNeedsNewEpoch
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north waits for `cotime new-epoch`", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestneedsnewepoch"}
+            exp_annotations: {summary: "press on north waits for `cotime new-epoch`", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestneedsnewepoch"}
 
   - name: an oscillator leaves its envelope
     interval: 15s
@@ -363,7 +363,7 @@ tests:
         alertname: CotimeGuestAssumptionFalse
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north left its envelope or its declared floors", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestassumptionfalse"}
+            exp_annotations: {summary: "press on north left its envelope or its declared floors", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestassumptionfalse"}
 
   - name: a bound stays near the limit
     interval: 15s
@@ -377,7 +377,7 @@ tests:
         alertname: CotimeGuestNearLimit
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north is SYNCED with under 100 ns to spare", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestnearlimit"}
+            exp_annotations: {summary: "press on north is SYNCED with under 100 ns to spare", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestnearlimit"}
 
   - name: a guest has no marker
     interval: 15s
@@ -390,7 +390,7 @@ tests:
         alertname: CotimeGuestHasNoMarker
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north cannot be SYNCED, since nobody vouches for its counter", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnomarker"}
+            exp_annotations: {summary: "press on north cannot be SYNCED, since nobody vouches for its counter", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguesthasnomarker"}
 
   - name: each host is summed up by itself
     interval: 15s
@@ -432,7 +432,7 @@ tests:
         alertname: CotimeGuestStarved
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "The agent of press on north does not get a CPU when its rounds are due", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegueststarved"}
+            exp_annotations: {summary: "The agent of press on north does not get a CPU when its rounds are due", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimegueststarved"}
 
   - name: a guest finds no responder, while another waits no longer than on any full host
     interval: 10s
@@ -444,7 +444,7 @@ tests:
         alertname: CotimeGuestUnserved
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north runs, but the daemon has no CPU on which to answer it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestunserved"}
+            exp_annotations: {summary: "press on north runs, but the daemon has no CPU on which to answer it", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestunserved"}
 
   - name: an agent lacks something for good, and another for a moment
     interval: 10s
@@ -456,7 +456,7 @@ tests:
         alertname: CotimeGuestShortfall
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "The agent of press on north lacks something that it needs; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestshortfall"}
+            exp_annotations: {summary: "The agent of press on north lacks something that it needs; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestshortfall"}
 
   - name: a daemon lacks something for good, and another for a moment
     interval: 10s
@@ -468,7 +468,7 @@ tests:
         alertname: CotimeHostShortfall
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The daemon of north lacks something that it needs; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostshortfall"}
+            exp_annotations: {summary: "The daemon of north lacks something that it needs; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostshortfall"}
 
   - name: a silent agent pages only once its margin is gone, and a marker after that changes nothing
     interval: 10s
@@ -482,12 +482,12 @@ tests:
         alertname: CotimeGuestSilent
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestsilent"}
+            exp_annotations: {summary: "press on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestsilent"}
       - eval_time: 3m
         alertname: CotimeGuestSilent
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestsilent"}
+            exp_annotations: {summary: "press on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestsilent"}
 
   - name: two guests arrive, one with fresh trouble and one with old
     interval: 10s
@@ -502,12 +502,12 @@ tests:
         alertname: CotimeGuestDroppedOut
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: unmarked_pause, severity: critical}
-            exp_annotations: {summary: "press on north left SYNCED: unmarked_pause", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+            exp_annotations: {summary: "press on north left SYNCED: unmarked_pause", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestdroppedout"}
       - eval_time: 7m
         alertname: CotimeGuestFoundWrong
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestfoundwrong"}
       - {eval_time: 12m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
 
   - name: scrapes fail for twenty minutes, in which one guest drops out and is found wrong
@@ -523,13 +523,13 @@ tests:
         alertname: CotimeGuestFoundWrong
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestfoundwrong"}
       - {eval_time: 27m, alertname: CotimeGuestFoundWrong, exp_alerts: []}
       - eval_time: 22m
         alertname: CotimeGuestDroppedOut
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: agent_down, severity: critical}
-            exp_annotations: {summary: "press on north left SYNCED: agent_down", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+            exp_annotations: {summary: "press on north left SYNCED: agent_down", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestdroppedout"}
       - {eval_time: 27m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
     promql_expr_test:
       - {expr: 'instance:cotime_scraped:timestamp + 0', eval_time: 22m, exp_samples: [{labels: '{instance="north"}', value: 1320}]}

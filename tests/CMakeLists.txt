@@ -5,7 +5,7 @@ add_custom_target(unit_tests)
 set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEsxX -p no:cacheprovider -p plant -p prerequisites)
 
 # These are labelled `long` as well as by their kind, so that the default run is short on two cores. Each promise
-# keeps a test in that run: see docs/development.md.
+# keeps a test in that run: see docs/internals/development.md.
 set(COTIME_SLOW_TESTS
   audit_audit bench_suite cli_doctor cli_events cli_status
   fuzz_build fuzz_events fuzz_exchange fuzz_mailboxes fuzz_regions fuzz_server

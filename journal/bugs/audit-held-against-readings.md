@@ -21,7 +21,7 @@ The tests are in tests/events: history_test.cpp, status_changes_test.cpp and tes
 
 ## Where `good` said more than is known
 
-The manual said that every reading in a good window was SYNCED. The record knows only the clock that the agent publishes, and docs/audit.md now says so.
+The manual said that every reading in a good window was SYNCED. The record knows only the clock that the agent publishes, and docs/reference/audit.md now says so.
 
 - After a lost page or region, the slow reader got its one HOLDOVER reading up to 0.6 s after the dropout's end.
 - A reader with the library of 0.5.0 stayed in HOLDOVER after its agent's upgrade, as the upgrade's steps say. All that time was good.

@@ -2,7 +2,7 @@
 
 **Found by** the tester of the clients. It came with the fix of [python-wait-misses-a-signal](python-wait-misses-a-signal.md), so 0.4.0 does not have it.
 
-**The promise.** A wait gives `INTERRUPTED` only for a signal that its program handled (docs/python.md).
+**The promise.** A wait gives `INTERRUPTED` only for a signal that its program handled (docs/reference/python.md).
 
 **How it showed.** While the main thread waited, another thread started a `multiprocessing` child, which handled a `SIGALRM` of its own. The parent's wait ended 745 ms early with `INTERRUPTED`.
 With no signal in the child, or with 0.4.0, it was `ON_TIME`.

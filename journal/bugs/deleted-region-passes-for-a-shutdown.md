@@ -21,6 +21,6 @@ It now logs `guest_missing`, which is not planned, whenever it did not see the g
 | Keep the cause `guest_stopped`, and only clear `planned` | The line would still say that the guest was shut down |
 
 **What cannot be fixed.** A running daemon sees the region of a *paused* VM deleted, and libvirt did not launch that VM. The daemon finds a region that was SYNCED, fell silent and lost its name. A save followed by its owner's clean-up leaves the same bytes and the same folder, so no rule can tell them apart.
-It could hold the mapping until the VM resumes, but would then hold every saved VM's for good. So that is an assumption in docs/promises.md. The time after the line [counts as not watched](events-clears-time-that-nobody-watched.md) in either case.
+It could hold the mapping until the VM resumes, but would then hold every saved VM's for good. So that is an assumption in docs/reference/promises.md. The time after the line [counts as not watched](events-clears-time-that-nobody-watched.md) in either case.
 
 **Tests.** `test_a_region_that_is_deleted_under_a_running_guest_is_no_shutdown` and `test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown`, in tests/cli/test_gaps_in_the_record.py, and `test_a_launched_vm_whose_region_is_deleted_has_not_stopped`, in tests/cli/test_true_causes.py.

@@ -2,7 +2,7 @@
 
 **Found by** two testers of the operator's tools, on the programs after 0.4.0.
 
-**The promise.** The doctor names the link to mend first. `region` is broken if a file is not served, and `daemon` if it is dead, stopped, hung or starved (docs/cli.md).
+**The promise.** The doctor names the link to mend first. `region` is broken if a file is not served, and `daemon` if it is dead, stopped, hung or starved (docs/reference/cli.md).
 
 **How it showed.** A host had one guest, whose region was made root's alone. The daemon ran as another user, and logged that it did not serve that guest. The verdict was `BROKEN daemon: process 22996 runs but serves no guest`, with the advice to read its log and restart it. A restart does not help. With the region's permissions left alone, the verdict was `healthy`.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** Under 0.4.0's agent a guest's counter leapt by 600 s on one host, `cotime new-epoch` set the clock back, and the guest moved to a second host. There the agent was upgraded.
 Back on the first host it took that host's bare id again, and read 594 s below what it had read in that epoch. With the new agent from the start, the id was a fresh one.
-docs/synchronization.md says that no id is used twice within one boot.
+docs/internals/synchronization.md says that no id is used twice within one boot.
 
 **Cause.** 0.4.0 keeps no `EpochLedger`, so the new agent starts an empty one. `EpochLedger::note` takes a first id that is its timescale's own as proof that the list is whole, and leaves `first_offset_` at 0.
 By the code, a ledger also misses whatever happens while the agent is 0.4.0's again. That was not run.

@@ -2,7 +2,7 @@
 
 **Found by** the tester of the clients. [events-says-none-without-its-link](events-says-none-without-its-link.md) is the same mistake with no link at all.
 
-**The promise.** The host's log lists every dropout, or says that some may be missing (docs/cli.md).
+**The promise.** The host's log lists every dropout, or says that some may be missing (docs/reference/cli.md).
 
 **How it showed.** A guest had a dropout and left, and the daemon was stopped. `cotime events --regions` listed the dropout. With the state folder moved away, as when its disk is not mounted, it printed "No dropouts." and exited 0.
 

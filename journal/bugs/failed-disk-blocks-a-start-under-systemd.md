@@ -7,7 +7,7 @@ Found by the tester of the disks, with the packaged units in an emulated VM.
 - Every call on the state folder failed at once, and the program was killed. Each try of the timer ended with `226/NAMESPACE`.
 - The state folder was a `nofail` mount in /etc/fstab, and its device was absent. The unit's start failed with `dependency`, and it stayed inactive.
 
-Both units do so. With a sound disk they were back in 0.3 to 0.5 s, and a program that is started by hand serves time beside such a folder. docs/promises.md says that no promise about time depends on a disk.
+Both units do so. With a sound disk they were back in 0.3 to 0.5 s, and a program that is started by hand serves time beside such a folder. docs/reference/promises.md says that no promise about time depends on a disk.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 **Found by** the third tester of the operator's tools, on the programs after 0.4.0.
 
-**The promise.** docs/cli.md: a log holds its newest events, and new ones wait in memory while the disk fails.
+**The promise.** docs/reference/cli.md: a log holds its newest events, and new ones wait in memory while the disk fails.
 
 **How it showed.** The state folders were on ext4 in a sparse image, and the file system under that image was filled, as the pool of a thin disk may be. Writes and renames then succeed, and each flush fails with "No space left on device".
 The guest had 25 dropouts, whose events take 200 kB. About a minute later all four files of its log held only copies of those, and the events that had been flushed before were gone. With room in the pool, all were kept.

@@ -6,6 +6,6 @@
 
 **Cause.** An unreadable `/proc` counted as no filter, and equal counts as equal filters. The scan of `/proc` had a buffer of 4 KiB, beside two paths of 1 KiB, so that read took 7,640 bytes of stack.
 
-**Fix.** A read opens a socket only where [the filters are known to allow it](../../docs/clock-page.md#following). It scans `/proc` in pieces of 256 bytes, and hands the kernel the paths in place.
+**Fix.** A read opens a socket only where [the filters are known to allow it](../../docs/internals/clock-page.md#following). It scans `/proc` in pieces of 256 bytes, and hands the kernel the paths in place.
 
 **Tests.** The first three of tests/clock/sandbox_test.cpp.

@@ -13,7 +13,7 @@ In an emulated VM, each program had a write waiting on a frozen /var. These are 
 | the agent hangs | 1.4 s | 1.6 s |
 | `systemctl restart` of either, as at an upgrade | 0.4 s | 8.6 to 9.9 s |
 
-docs/rollout.md promises SYNCED within 3 s of a hang, and an upgrade with no dropout. No time is served meanwhile.
+docs/guide/rollout.md promises SYNCED within 3 s of a hang, and an upgrade with no dropout. No time is served meanwhile.
 
 ## Cause
 

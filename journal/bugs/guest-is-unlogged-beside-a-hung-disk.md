@@ -4,7 +4,7 @@ Found by the tester of the disks, on the programs.
 
 ## How it showed
 
-The daemon's state folder hung. A guest was launched, marked and shut down, and the disk came back. `cotime events` listed nothing and exited 0. With a sound disk, or with the guest launched before the disk hung, it listed `marker` and `guest_stopped`. docs/cli.md says that events wait in memory while the disk hangs, and that any loss is told.
+The daemon's state folder hung. A guest was launched, marked and shut down, and the disk came back. `cotime events` listed nothing and exited 0. With a sound disk, or with the guest launched before the disk hung, it listed `marker` and `guest_stopped`. docs/reference/cli.md says that events wait in memory while the disk hangs, and that any loss is told.
 
 ## Cause
 

@@ -7,7 +7,7 @@ With a watch each, both got 400 ms.
 
 **Cause.** A watch is a `timerfd`, which a fork shares. Each check sets that timer again, and so makes it unready for the other process. `cotime.h` gives a watch to one thread at a time, but the manual lets a child keep a handle and a cycle, and said nothing of a watch.
 
-**Open.** docs/holdover.md now tells a child to open its own watch, but the library is unchanged.
+**Open.** docs/reference/holdover.md now tells a child to open its own watch, but the library is unchanged.
 
 | option | outcome |
 |---|---|

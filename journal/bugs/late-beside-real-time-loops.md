@@ -8,7 +8,7 @@
 A run beside it seemed to show a herd, which [was the judge's mistake](rounds-bunched-once-after-an-outage.md).
 
 **Cause.** Both guests were on one core, and had about one good exchange a second. The first one's bound narrowed to under 1 µs only at 1.40, 2.24, 2.36 and 3.38 s. The second had no good exchange from 10.0 to 12.4 s, and none from 12.5 to 13.6 s.
-A margin that rests on so few [is on trial for a second](../../docs/synchronization.md), and each guest entered at its first good exchange after that.
+A margin that rests on so few [is on trial for a second](../../docs/internals/synchronization.md), and each guest entered at its first good exchange after that.
 
 An exchange is good only if the agent and a responder on another core run at once, so the gaps of two loops must overlap. The responder on the guest's own core shares all of its gap, but takes the core away from it.
 At half duty, 41 to 54% of the worst core's rounds are good. At a duty of 0.58 it is 2 to 30%, with up to 3 s between them, and guests are late in most runs. At 0.65 that core's guests never enter, in 0.4.0 either.

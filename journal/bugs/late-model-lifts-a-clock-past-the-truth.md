@@ -35,7 +35,7 @@ Release 0.5.0 could also [see a lead that was not there](held-up-agent-steps-ahe
 - With a vmclock marker alone, a jump back [loses order](jump-back-without-a-date.md), as is known.
 - In 30 mixes the checker found a clock [further ahead at a marker](wide-bound-stands-further-ahead.md) than it allows. In the three that we counted, it does so as often without this fix. In each of three traces, the pause came while the bound was still over a millisecond.
   The page allows 1% of the time since its tie, which lies a bound before the last reading. The checker allows 1.1% of the time since that reading. So a short pause can exceed it by up to 1% of the bound: 2 and 17 µs in two traces.
-  In the third, a second marker followed. The checker then withdraws its whole allowance for that marker, and reported 10.8 ms, of which about 30 µs were the excess. Such a clock has no bound, keeps order, and is within what [the manual](../../docs/clock-page.md#order-across-a-jump) says.
+  In the third, a second marker followed. The checker then withdraws its whole allowance for that marker, and reported 10.8 ms, of which about 30 µs were the excess. Such a clock has no bound, keeps order, and is within what [the manual](../../docs/internals/clock-page.md#order-across-a-jump) says.
   The usual drawn faults showed it on none of 3,000 hosts. We left the limit as it is, since a ceiling on the page will replace the tie.
 
 **Tests.** `StandingClock.IsNotLiftedPastTheTruthByALateModel` and `StandingClock.ThatWasJustAheadStaysBehindOnceTheTruthHasPassedIt`, in tests/sync/recovery_test.cpp. The second overshoots by up to 8.8 µs with neither change, and by 3 ms with the page's alone.

@@ -44,7 +44,7 @@ In 120,000 drawn histories with setbacks, none lost order that kept it without t
 | The daemon publishes its time under a hold | Readers are lifted by that time, and the two releases' libraries not alike |
 | On `tai`, the account's time ties the counter a second ahead, as an alarm's allowance does | Tried. 8 histories of 60,000 lost order, which led to [another bug](step-back-and-two-markers-lose-order.md) |
 
-**Cost.** The lead also covered, by chance, a counter that leapt with no marker while the agent was down, or a reference that stepped back after the daemon had died. Those now lose order among handles as they do [with no alarm](../../docs/clock-page.md#limits).
+**Cost.** The lead also covered, by chance, a counter that leapt with no marker while the agent was down, or a reference that stepped back after the daemon had died. Those now lose order among handles as they do [with no alarm](../../docs/internals/clock-page.md#limits).
 
 **Open** in these cases:
 

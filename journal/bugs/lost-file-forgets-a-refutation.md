@@ -4,7 +4,7 @@
 
 **How it showed.** A change of rate refuted a guest's shared oscillator. The agent was stopped, the region deleted, and the agent started. It then counted on a shared oscillator again, with a margin of 29.9 s.
 With the daemon dead and another change of 0.2 ppm, readings were SYNCED and up to 1,777 ns wrong. After a restart with no loss it stayed refuted, and the worst error was 295 ns.
-docs/holdover.md says that the refutation lasts until the guest reboots.
+docs/reference/holdover.md says that the refutation lasts until the guest reboots.
 
 **Cause.** Failed assumptions are kept only in the page. `PageOwner::take` starts a new page with none, even when the old page is whole. By the code, widened envelopes and dropped floors are forgotten too.
 

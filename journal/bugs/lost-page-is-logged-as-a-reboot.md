@@ -2,7 +2,7 @@
 
 **Found by** the tester of the clients.
 
-**The promise.** The agent and the host's log count every dropout, the one reading at a lost page included (docs/promises.md). `guest_rebooted` means that the guest booted again (docs/cli.md).
+**The promise.** The agent and the host's log count every dropout, the one reading at a lost page included (docs/reference/promises.md). `guest_rebooted` means that the guest booted again (docs/reference/cli.md).
 
 **How it showed.** A guest had had one dropout. Its agent was killed, its page was deleted, and the agent was started 2 s later. An application lost one reading, at which it followed.
 The host logged `guest_rebooted` for 2.3 s, the guest's count of dropouts went from 1 to 0, and `cotime_guest_boot_id` changed. A page that is cut short gives the same line. Without the loss, nothing was logged and the count stayed.

@@ -2,7 +2,7 @@
 
 **Found by** the second tester of the core, on the real programs.
 
-**Promise.** The cause `reference_broke` means that the host's reference stepped, failed or was changed (docs/cli.md).
+**Promise.** The cause `reference_broke` means that the host's reference stepped, failed or was changed (docs/reference/cli.md).
 
 **How it showed.** A SYNCED guest's region was deleted or cut short, with daemon and agent running. In 4 of 4 runs `cotime events` gave `reference_broke`, for which the runbook sends the operator to the host's clock.
 A deleted page gave `lost_page`.

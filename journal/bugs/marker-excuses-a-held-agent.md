@@ -3,7 +3,7 @@
 **Found by** the tester of marking and monitoring, on the programs after 0.4.0.
 
 **How it showed.** An agent was stopped for 6 s while its applications ran on, and the host logged `agent_silent`. After one `cotime mark` and the return of the agent, the line was `marker`, planned, for all 6.2 s. With no marker it was `agent_held_up`.
-docs/cli.md says that a dropout is not planned if it had begun before the marker, or if no agent ran for over 3 s.
+docs/reference/cli.md says that a dropout is not planned if it had begun before the marker, or if no agent ran for over 3 s.
 
 **Cause.** `Statistics::outlasts_any_marker` applied only to the first round of a new agent.
 

@@ -4,7 +4,7 @@ Found by the tester of the disks, with the packaged agent in an emulated VM.
 
 ## How it showed
 
-/var was remounted read-only, as ext4 does after an error, and the unit was started. 15 s after `mount -o remount,rw /var`, the agent had still written nothing. It was the same if the folder could not be made at the start, and was made afterwards. So no save is acknowledged and no event is logged until someone restarts the unit, though docs/calibration.md says that a failed save is retried.
+/var was remounted read-only, as ext4 does after an error, and the unit was started. 15 s after `mount -o remount,rw /var`, the agent had still written nothing. It was the same if the folder could not be made at the start, and was made afterwards. So no save is acknowledged and no event is logged until someone restarts the unit, though docs/internals/calibration.md says that a failed save is retried.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 **Found by** the third tester of the operator's tools, on the programs after 0.4.0.
 
-**The promise.** docs/virtual-machines.md says that libvirt ignores a change of `<memory>` in a VM that 0.4.0 attached, and to attach it again to be rid of the cell.
+**The promise.** docs/guide/virtual-machines.md says that libvirt ignores a change of `<memory>` in a VM that 0.4.0 attached, and to attach it again to be rid of the cell.
 
 **How it showed.** In such a file, `<memory>` was raised from 2 to 4 GiB. `attach --xml` exited 0, and left the cell at 2 GiB, so the change is still ignored. After `<vcpu>` was lowered from 4 to 2, the cell still had `cpus='0-3'`.
 The new metadata does not list the cell, so no later `attach` or `detach` removes it. 0.4.0's own `attach` made the cell anew, with the right sizes.

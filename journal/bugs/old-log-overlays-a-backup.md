@@ -5,7 +5,7 @@
 **How it showed.** Version 4 was acknowledged, and the host's store was backed up with `VACUUM INTO`, or with SQLite's backup call. Both disks then came back empty, and the daemon made a new store for another guest.
 With the daemon stopped, the backup was copied to `calibration.db`. `calibration show` then said that there was no record, and no program logged damage. With `calibration.db-wal` deleted first, it showed version 4.
 
-docs/calibration.md says to copy or restore both files. But such a backup has only one, and so has a copy of a folder whose store `sqlite3` was the last to close.
+docs/internals/calibration.md says to copy or restore both files. But such a backup has only one, and so has a copy of a folder whose store `sqlite3` was the last to close.
 
 **Cause.** Nothing ties an SQLite log to its database. The store never empties its log on closing, so the log's pages replace the backup's, and the result is a sound database.
 

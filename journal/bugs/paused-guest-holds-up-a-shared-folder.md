@@ -4,7 +4,7 @@ Found by the tester of the disks, on the fix of [agents-erase-each-others-record
 
 ## How it showed
 
-Two guests that are processes had one state folder, as they do by default. One was stopped a few milliseconds into a save. The other's `calibration save` then timed out after 40 s, `show` called its copy `failing`, and the doctor said to make room on the disk. With the first guest stopped while idle, the save took 0.1 s. docs/calibration.md says that no guest can hold up other guests' saves.
+Two guests that are processes had one state folder, as they do by default. One was stopped a few milliseconds into a save. The other's `calibration save` then timed out after 40 s, `show` called its copy `failing`, and the doctor said to make room on the disk. With the first guest stopped while idle, the save took 0.1 s. docs/internals/calibration.md says that no guest can hold up other guests' saves.
 
 ## Cause
 

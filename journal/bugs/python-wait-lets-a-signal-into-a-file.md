@@ -2,7 +2,7 @@
 
 **Found by** the tester of the clients. It came with the fix of [python-wait-misses-a-signal](python-wait-misses-a-signal.md), so 0.4.0 does not have it.
 
-**The promise.** A handle writes no file, and the program's wake-up descriptor gets every byte that was meant for it (docs/library.md, docs/python.md).
+**The promise.** A handle writes no file, and the program's wake-up descriptor gets every byte that was meant for it (docs/reference/library.md, docs/reference/python.md).
 
 **How it showed.** On one core, a second thread took `SIGUSR1` in a loop. The main thread waited for 200 µs, opened two empty files, and wrote nothing.
 After 4 of 21,920 waits, a file held the byte 10, which is that signal's number. With `time.sleep` in place of the wait, none of 6,969 did.

@@ -2,7 +2,7 @@
 
 **Found by** the fifth tester of the clients.
 
-**Promise.** A signal ends the main thread's wait (docs/python.md).
+**Promise.** A signal ends the main thread's wait (docs/reference/python.md).
 
 **How it showed.** A timer sent a signal 1 to 30 µs after it was set, just before a wait of 20 ms. Its handler raised, as that of Ctrl-C does. The table counts those of 1,500 that were handled only at the deadline.
 

@@ -2,7 +2,7 @@
 
 **Found by** the tester of the clients and connectors.
 
-**How it showed.** A counter leapt by 3 s with no marker. The agent was killed just as it published the start of the slew back. An application's next `cotime_now`, 2 s later, spun for 1,883 ms. Killed 10 ms later in the same slew, the read took 0.05 ms. docs/real-time.md gives 50 ms as a read's worst case. The signal was timed by watching the page, and hit at the first try.
+**How it showed.** A counter leapt by 3 s with no marker. The agent was killed just as it published the start of the slew back. An application's next `cotime_now`, 2 s later, spun for 1,883 ms. Killed 10 ms later in the same slew, the read took 0.05 ms. docs/guide/real-time.md gives 50 ms as a read's worst case. The signal was timed by watching the page, and hit at the first try.
 
 **Cause.** The head is left unsettled, so `outwait` spins until the new model has passed the old one's present value. The new one runs at half speed, so that takes about as long as the agent has been dead, up to the size of the slew. Each handle pays once, so a slow loop or a newly started program pays most. An agent that is restarted at once keeps the wait short. The window is microseconds wide, since `flip` deletes its timer between the two stores.
 

@@ -3,7 +3,7 @@
 **Found by** the tester of marking and monitoring, on the programs after 0.4.0.
 
 **How it showed.** A guest on default settings rebooted and kept its region. It had no clock for 10 s, and `cotime events` gave `guest_rebooted` with 1.0 s. With an own oscillator the line had 9.05 s.
-docs/cli.md says that a line starts at the last moment known to be SYNCED.
+docs/reference/cli.md says that a line starts at the last moment known to be SYNCED.
 
 **Cause.** `IncidentWatch::observe` moves `last_synced_` on at each look while `may_be_synced()` holds. That is only an upper limit, and lasts for the whole margin of a silent agent. So the line starts at the last look before the new agent reports.
 

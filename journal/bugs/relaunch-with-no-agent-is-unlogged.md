@@ -2,7 +2,7 @@
 
 **Found by** the tester of the operator's tools, on the programs after 0.4.0.
 
-**The promise.** The host's event log counts every dropout, whatever its cause (docs/promises.md).
+**The promise.** The host's event log counts every dropout, whatever its cause (docs/reference/promises.md).
 
 **How it showed.** A SYNCED guest was killed, and its region was removed and made again at once, as by `virsh destroy` and `virsh start`. No agent was started. Six seconds later, five after the end of its margin, `cotime events` said "No dropouts." and exited 0. The same happened if the daemon was down during the change. With 2.5 s between the two regions, the log had `guest_stopped`. The line came only with the next agent, as `guest_rebooted`, so a guest that failed to boot never got one.
 

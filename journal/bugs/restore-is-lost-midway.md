@@ -2,7 +2,7 @@
 
 **Found by** the third tester of the operator's tools, on the programs after 0.4.0.
 
-**The promise.** docs/calibration.md: "The programs may run during a restore", and a merge only adds.
+**The promise.** docs/internals/calibration.md: "The programs may run during a restore", and a merge only adds.
 
 **How it showed.** 24 guests had acknowledged saves, and the host's state folder was backed up. All disks then came back empty, and a new daemon served one other guest while the two files were copied back.
 

@@ -4,7 +4,7 @@ Found by the tester of the disks, on the programs.
 
 ## How it showed
 
-Both state folders were on ext4, and were restored as docs/calibration.md says, with the programs running: `mv`, then `cp -aT`. A save was acknowledged 4 s later. The programs were killed, and what had reached the block device was mounted afresh. `calibration.db` had no bytes on either side, and `calibration show` said that nothing had been saved. The backup's record was gone too.
+Both state folders were on ext4, and were restored as docs/internals/calibration.md says, with the programs running: `mv`, then `cp -aT`. A save was acknowledged 4 s later. The programs were killed, and what had reached the block device was mounted afresh. `calibration.db` had no bytes on either side, and `calibration show` said that nothing had been saved. The backup's record was gone too.
 
 With `sync` after the copy, or with the programs stopped for the restore, the record survived. A restore of one folder lost that copy alone. The window lasts until the kernel writes the copied files back, about 30 s. The disk must have hundreds of megabytes, since ext4 delays no allocation on a small one.
 

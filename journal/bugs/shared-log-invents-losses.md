@@ -2,7 +2,7 @@
 
 **Found by** the third tester of the operator's tools, on the programs after 0.4.0.
 
-**The promise.** docs/cli.md: the next event that is listed says how many are missing. Guests that are processes may share a state folder.
+**The promise.** docs/reference/cli.md: the next event that is listed says how many are missing. Guests that are processes may share a state folder.
 
 **How it showed.** Two such guests were marked in turn, three times each. `cotime events --state FOLDER` listed every event, and five lines ended as "(4 earlier events were lost)" does. With a folder each, none did.
 

@@ -2,7 +2,7 @@
 
 **Found by** the tester of the clients and connectors.
 
-**How it showed.** It printed 210 lines for one guest. docs/cli.md says that `--json` prints one line, as `cotime status` does.
+**How it showed.** It printed 210 lines for one guest. docs/reference/cli.md says that `--json` prints one line, as `cotime status` does.
 
 **Cause.** `deliver` prints the same indented text that it writes to report.json.
 

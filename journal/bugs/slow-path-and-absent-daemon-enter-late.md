@@ -5,7 +5,7 @@
 **How it shows.** Cut down, seed 7004 of fleet.toml is a slow path and a daemon that loses a third of its time, in gaps of 10 to 300 ms. With 700 and 500 ns of hidden delay, 101 of 804 recoveries took over 3 s, and up to 5 s or more. With 569 and 350 ns, none did. Readings are honest meanwhile.
 The other seeds were not cut down.
 
-**Cause.** The bound is about 770 ns, so the margin is about as long as the daemon's longer gaps. Each gap that outlasts it starts the [trial](../../docs/synchronization.md#the-policy) again, or ends SYNCED if the guest has just entered.
+**Cause.** The bound is about 770 ns, so the margin is about as long as the daemon's longer gaps. Each gap that outlasts it starts the [trial](../../docs/internals/synchronization.md#the-policy) again, or ends SYNCED if the guest has just entered.
 
 **What was tried.** Ending the trial after 2 s on any path with a margin of 200 ms, as on a quick one. Guests then enter and drop out again.
 

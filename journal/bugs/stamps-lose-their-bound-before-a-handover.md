@@ -2,7 +2,7 @@
 
 **Found by** the second tester of the core, in a soak of the real programs.
 
-**Promise.** A stamp from before a disruption keeps its bound, if it is converted within 2 s (docs/library.md).
+**Promise.** A stamp from before a disruption keeps its bound, if it is converted within 2 s (docs/reference/library.md).
 
 **How it showed.** A stamp was taken while SYNCED. After 0.3 s the page was cut short, with the agent running. Converted at once, the stamp was unbounded, in 2 of 2 runs. A second later it had a bound of about 80 ns again.
 With the page deleted instead, it had its bound both times. In the soak, one batch lost 181 bounds this way. Batches also lost them after a page was lost while no agent ran.

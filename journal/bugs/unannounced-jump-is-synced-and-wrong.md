@@ -2,10 +2,10 @@
 
 **Found by** the simulator.
 
-**How it showed.** The counter freezes, jumps or changes its rate with no marker. Readings are outside their bound until exchanges show it. docs/promises.md has the times.
+**How it showed.** The counter freezes, jumps or changes its rate with no marker. Readings are outside their bound until exchanges show it. docs/reference/promises.md has the times.
 
 **Cause.** Nothing that a reader can see has changed.
 
-**A limit,** stated in docs/promises.md. No fix is possible: see [unseen-counters.md](../unseen-counters.md).
+**A limit,** stated in docs/reference/promises.md. No fix is possible: see [unseen-counters.md](../unseen-counters.md).
 
 **Test.** `Unseen.AJumpWithNoMarkerEndsSyncedAtOnce`, in tests/sync/unseen_test.cpp, is expected to fail.

@@ -14,7 +14,7 @@ Here three in ten of the agent's exchanges stall, for up to 100 ms.
 | a pause of 1 s instead | 0 | |
 | a pause of 20 ms, 2.1 s after the boot | 0 | |
 
-**Cause.** The page allows 1% of the time since its [tie](../../docs/clock-page.md#order-across-a-jump), which lies a bound before the last reading. The checker allows 1.1% of the time since that reading.
+**Cause.** The page allows 1% of the time since its [tie](../../docs/internals/clock-page.md#order-across-a-jump), which lies a bound before the last reading. The checker allows 1.1% of the time since that reading.
 So the excess is at most 1% of the bound, and a long pause hides it. If a second marker follows, the checker withdraws its whole allowance for that one, and so reports far more: 10.8 ms, in a trace whose excess was 30 µs.
 
 **What was tried.** No fix yet. Widening the checker's limit by 1% of the bound would pass the test, but would only excuse the lead. A ceiling on the page, in place of the tie, should remove it.

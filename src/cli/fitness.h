@@ -8,7 +8,7 @@
 
 namespace cotime::cli {
 
-// The run passes unless a finding is broken. docs/qualify.md describes the measurements.
+// The run passes unless a finding is broken. docs/guide/qualify.md describes the measurements.
 [[nodiscard]] std::vector<Finding> judge_fitness(const nlohmann::json& measured);
 
 enum class Pass : std::uint8_t { kNoEvidence, kEarned, kRefuted };

@@ -1,5 +1,5 @@
 // The clock page and its ceiling, byte for byte. One agent writes the page, and applications map it
-// read-only. docs/clock-page.md has the protocol.
+// read-only. docs/internals/clock-page.md has the protocol.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// One saved calibration, and its stored form. docs/calibration.md draws the bytes.
+// One saved calibration, and its stored form. docs/internals/calibration.md draws the bytes.
 #pragma once
 
 #include <chrono>

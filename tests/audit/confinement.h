@@ -31,7 +31,7 @@ inline bool become_nobody() {
 
 // The highest folder that holds the region but not the page.
 inline std::filesystem::path around_region(const std::filesystem::path& page) {
-  constexpr std::streamoff kRegionPath = 2176;  // From docs/clock-page.md.
+  constexpr std::streamoff kRegionPath = 2176;  // From docs/internals/clock-page.md.
   std::string region;
   // The page may be lost just now.
   while (!std::getline(std::ifstream(page).seekg(kRegionPath), region, '\0') || region.empty())

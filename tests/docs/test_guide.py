@@ -13,7 +13,7 @@ from rig import SOURCE
 
 
 def blocks(language):
-    return re.findall(f"```{language}\n(.*?)```", (SOURCE / "docs/guide.md").read_text(), re.DOTALL)
+    return re.findall(f"```{language}\n(.*?)```", (SOURCE / "docs/guide/first-steps.md").read_text(), re.DOTALL)
 
 
 def test_the_guide_gets_two_guests_firing_together(tmp_path):

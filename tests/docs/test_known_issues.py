@@ -13,7 +13,7 @@ def bugs_in(text):
 
 def test_each_known_issue_has_a_test_and_each_such_test_an_issue_or_a_limit():
     listed = bugs_in((SOURCE / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0])
-    limits = bugs_in((SOURCE / "docs/promises.md").read_text())
+    limits = bugs_in((SOURCE / "docs/reference/promises.md").read_text())
     tests = [file for ending in ("py", "cpp") for file in (SOURCE / "tests").rglob(f"*.{ending}")
              if file.parent.name != "support"]
     marked = {name for file in tests for name in re.findall(r'known_bug\(\s*"([\w-]+)"', file.read_text())}

@@ -16,7 +16,7 @@
  *   MARKS, DEATHS, TICKS
  *   UNDATED             a marker may have no date
  *
- * Options that plant a fault, each with the rule of docs/clock-page.md that it breaks:
+ * Options that plant a fault, each with the rule of docs/internals/clock-page.md that it breaks:
  *   NO_RAISE        a member returns a reading that the ceiling does not cover       (cover, then return)
  *   NO_HOLD         a member stands without raising the ceiling to where it stands   (the same)
  *   LATE_OFFER      the writer commits an offer that members have got past           (one commit point)

@@ -24,7 +24,7 @@ def test_each_alert_links_to_its_own_section_of_the_runbook():
     rules = (SOURCE / "monitoring/rules.yml").read_text()
     alerts = re.findall(r"- alert: (\w+)", rules)
     assert re.findall(r"runbook.md#(\w+)", rules) == [alert.lower() for alert in alerts]
-    assert sorted(re.findall(r"### (Cotime\w+)", (SOURCE / "docs/runbook.md").read_text())) == sorted(alerts)
+    assert sorted(re.findall(r"### (Cotime\w+)", (SOURCE / "docs/guide/runbook.md").read_text())) == sorted(alerts)
 
 
 def test_the_metrics_are_well_formed_and_are_those_that_rules_dashboard_and_manual_name(plant):
@@ -40,4 +40,4 @@ def test_the_metrics_are_well_formed_and_are_those_that_rules_dashboard_and_manu
         return set(re.findall(r"(?<!:)\bcotime_(?:host|guest)_\w+", (SOURCE / file).read_text()))
 
     assert named_in("monitoring/rules.yml") | named_in("monitoring/dashboard.json") <= served
-    assert named_in("docs/monitoring.md") == served
+    assert named_in("docs/reference/monitoring.md") == served

@@ -287,7 +287,7 @@ TEST(Step, ACorrectionOfTheTaiOffsetIsNone) {
   EXPECT_EQ(rig.standing().steps, 0);
 }
 
-// What docs/utc.md says of chrony's maxslewrate.
+// What docs/reference/utc.md says of chrony's maxslewrate.
 TEST(Advice, SlewsOfUnderHalfTheLimitKeepIt) {
   for (const double ppm : {0.49, 0.9}) {
     std::string slews;

@@ -1,4 +1,4 @@
-"""The programs in docs/library.md build against an installed library, and run."""
+"""The programs in docs/reference/library.md build against an installed library, and run."""
 
 import os
 import re
@@ -19,7 +19,7 @@ def test_the_program_builds_and_runs(installed, tmp_path, language):
     compiler, command = LANGUAGES[language]
     if not shutil.which(compiler):
         pytest.skip(f"there is no {compiler}")
-    [program] = re.findall(f"```{language}\n(.*?)```", (SOURCE / "docs/library.md").read_text(), re.DOTALL)
+    [program] = re.findall(f"```{language}\n(.*?)```", (SOURCE / "docs/reference/library.md").read_text(), re.DOTALL)
     (tmp_path / f"main.{language}").write_text(program)
     run("sh", "-c", f"{command} && ./main", cwd=tmp_path,
         env=os.environ | {"PKG_CONFIG_PATH": installed / "lib/pkgconfig"})
