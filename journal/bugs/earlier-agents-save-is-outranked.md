@@ -35,6 +35,7 @@ These were weighed on paper, and not built:
 | Keep tentative records where 0.4.0 does not read them | It breaks the same case, and an earlier daemon stores them anyway |
 | Let this release's daemon date an earlier agent's drafts | It does nothing once the host has gone back too |
 
-## Test
+## How it ended
 
-`History.ASaveOfAnEarlierReleaseOutlastsAFailedOneOfThis`, in tests/store/histories_test.cpp, is expected to fail.
+It was not fixed. 0.6.0 offers no way back to 0.4.0, so the first history is no longer one of its own. The others need only programs of 0.4.0, and an upgrade cures them.
+Its test, `History.ASaveOfAnEarlierReleaseOutlastsAFailedOneOfThis`, went with the way back. It is in tests/store/histories_test.cpp at 96a5feb.
