@@ -48,3 +48,24 @@ A daemon starts at the least real-time priority, until its responders run. A tas
 
 The guests now mostly meet the daemon when they run, but they seldom run: 300 to 400 ms can pass between two rounds, and an agent's start takes seconds.
 With no weight, the old daemon's end and the loading of the new one are starved too. An outage of 0.3 s then lasted 1.2 s or more, and there were 0 to 10 dropouts with loops at 80%.
+
+## Turns and calls in full, at 96a5feb
+
+A responder that wakes over 200 µs late, while some guest's rounds have found none for 16 ms, [takes real-time turns](../docs/guide/rollout.md#beside-real-time-vcpus) if it may.
+A turn outranks only normal tasks. It ends after 500 µs, and is paid for with four times as much sleep. Up to 7.8 ms of earlier sleep counts towards that.
+
+If even that responder wakes so late for a quarter of its turns, a controller is in its way. For the next 5 s the responders then *call* each other, whenever a guest is between 1 and 500 ms late.
+A responder gets its core just as the controller there rests, which is when that core's guests can run. It gives the responder on the next core a priority above the controllers, and goes back to sleep.
+That one answers for 25 µs, and then gives its core back. A responder is called about once a millisecond at most.
+A guest may be on a core that the daemon may not use. So if one stays unserved for 125 ms, every third answer of the next 5 s is put off by up to 1.4 ms.
+
+| a responder then | |
+|---|---|
+| holds up a real-time task | only if such tasks keep it from a guest. Then for 25 µs of its own work at a time, plus the kernel's switches, and for under 5% of its core. On a host that is itself a VM, that typically comes to 50 µs, and to 110 µs once in a hundred times |
+| runs ahead of normal tasks | for 500 µs at a time, and on average for under 20% of its core. After a rest it may take half for about 5 ms, so responders that share a core can fill it for about 10 ms |
+| tries normal priority again | 2 to 3.5 s after a guest last went unserved, or 5 s later if it had to hold up real-time tasks |
+
+Beside a 1 kHz controller, the responders take about 3% of the core out of its sleep, and delay its work by 3% more. If that leaves normal tasks under 5%, Linux stops the controller for up to 50 ms.
+
+A responder that polls, or that `cpu` ties to a core, takes no priority, since that core should be its own.
+The daemon's main thread, which admits guests, has priority 1 from its start until it serves, and again for 100 ms at a time while it is overdue.

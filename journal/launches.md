@@ -57,3 +57,16 @@ that the VM is KVM's. That is sound in those tests, where a stopped VM goes on o
 
 In one run of 30 restores, 10 reverts and 10 live migrations between two hosts, one of them with a pass, none of 81 million readings was wrong or
 out of order. The guest was SYNCED again after 0.20 to 0.41 s, measured in steps of 50 ms. As a check on the judge, a test leaves one stop unmarked and expects wrong readings.
+
+## What the hook does in odd cases
+
+| when | then |
+|---|---|
+| a VM is cloned | The clone gets a region of its own, although its definition names the same device |
+| it is renamed | Its region has the new name from its next start. If a region cannot have that name, the name is adapted, and the start of the VM's UUID is added. If another VM has that name too, the whole UUID is added |
+| it is shut off or undefined, or the host reboots | It has no region. `cotime vms` lists every attached VM, running or not |
+| libvirtd dies before QEMU has started | The next launch of any VM deletes the region that was left, and frees its name |
+| it starts before the daemon has made its folder | The hook makes the folder for the daemon's user: the owner of `/var/lib/cotime-host`, or else `cotime` |
+| its QEMU runs as a user of its own | The hook lets that user, and no other, open the region |
+
+The hook does not vouch if the VM's own arguments to QEMU undo what `attach` adds.

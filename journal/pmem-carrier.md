@@ -36,3 +36,8 @@ second. In four runs of `cotime qualify` inside the guest, the median round trip
 
 The judge's own channel had been a third ivshmem device, which blocks a save. It is now a second pmem device with another UUID, so each test also shows
 that a foreign namespace is left alone.
+
+## A VM that is moved while it boots
+
+A VM may be saved or moved while it boots. QEMU does not save the pmem device's registers, so the guest's `cotime-region.service` sets the device up again before the agent starts.
+That takes a rescan of the PCI bus, which also brings back any device that you had removed through sysfs. No other boot has a rescan.

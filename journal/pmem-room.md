@@ -57,3 +57,14 @@ Only the options `-cpu`, `-global`, `-set` and `-machine` go into the trial, and
 
 QEMU cannot be left to choose the device's slot. It makes devices that are given as text before those that libvirt gives as JSON, so ours would take a slot of theirs. That is from QEMU's source, and was not run.
 But a wrong guess that a slot is taken costs nothing. So every number after `addr`, in any argument or override, now counts as taken, and `-readconfig` is refused.
+
+## The room that a VM gets
+
+| the VM | its room |
+|---|---|
+| has at most 26 GiB of memory, and no `<pcihole64>`, `<maxphysaddr>` or argument to QEMU that changes its addresses | 16 GiB, or as much as brings `maxmem` to 27 GiB. That fits on every host |
+| any other | 16 GiB if QEMU takes that, and else 1 GiB |
+
+The trial VM has the VM's machine type, processor, size of memory and settings of addresses, and none of its disks or other devices. The answer holds for hosts with the same kind of processor and QEMU.
+
+`slots=0` and `-global virtio-mem.memaddr=1` make QEMU refuse to plug in more memory. libvirt 9.0 would end such a VM when libvirtd is next restarted.

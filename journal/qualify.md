@@ -46,3 +46,8 @@ On two cores of a cloud VM. A host's default run took 20.2 s.
 | The same from the host | 581 ns | 282 ns | 1.34 s, own | fits | froze: 2.01 s short after 2.00 s |
 
 The last row is the reason that a line alone earns no pass: the emulated counter fits one perfectly, until it is paused.
+
+## Who resumes the VM
+
+A process of its own makes the pause, so that the guest is resumed even if the tool is interrupted, loses its terminal or is killed. If libvirtd is down then, it keeps trying for an hour.
+libvirt takes a pause along through a save or a migration. The tool then fails, and says to resume the VM wherever it is.

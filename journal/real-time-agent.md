@@ -70,3 +70,17 @@ Except where a figure is given, these come from the kernel's source and were not
 
 Under `chrt`, all threads have one priority, and a polling daemon on one core never let its own main thread run. Putting the timing threads one lower fails at priority 1, which is systemd's default for `fifo`. SCHED_RR needs a privilege
 that the unit lacks. So a responder that spins calls `sched_yield` every few milliseconds, if it is real-time.
+
+## The rescuer's rules, at 96a5feb
+
+| when | the rescuer |
+|---|---|
+| a round of exchanges is late. The limit is an eighth of the [holdover margin](../docs/reference/holdover.md), but at least 40 ms and at most 1 s. With no margin, it is four times the agent's sleep | gives real-time priority for 40 ms to the thread that makes the exchanges. That thread runs a few rounds, and sleeps between them |
+| the agent's housekeeping, which is due about once a second, is 40 ms late | does the same for the main thread |
+| one of them still got nowhere | does the same for all of the agent's threads, since another may hold a lock |
+
+A thread that is late but still gets CPU time is left alone. One that gets none first has priority 1 for 10 ms, which puts it into the controller's next sleep. It outranks the controller only if that gave it no time either.
+
+Such a controller is therefore interrupted about 5 times a second on a shared oscillator, and about 20 times on an own one. The longest interruption is one round.
+
+The rescuer also gets the commands of root and of the agent's own user answered. During such a command, and for 0.4 s after it, the controller loses about 0.15 ms in every 2 ms, and no round is left over 40 ms late.

@@ -78,3 +78,14 @@ Fewer late pairs take [a second thread](cycle.md).
 
 A thread that sleeps can be woken late by the host, and one that spins cannot. At 4 kHz one sleeping thread left two guests apart 1.5 times as often as a spin loop here.
 In the noisier runs it was two to six times: 0.09 to 0.13% against 0.02 to 0.07%. With a backup it was 0.003 to 0.03%.
+
+## The rule by the length of a wait
+
+| the wait is | it |
+|---|---|
+| over 1 ms | sleeps in slices of 0.6 ms, to notice a disruption. Then it spins |
+| up to 1 ms | sleeps once, and then spins. If its usual wake-ups allow, the sleep is at least about a third of the wait |
+| shorter than one and a half usual wake-ups plus 25 µs | only spins. Every 50 ms it tries three sleeps again, and goes by the soonest wake-up. Those three waits may end late |
+| under 45 µs | only spins |
+
+So a loop at up to 8 kHz that leaves itself 45 µs of each period keeps within `RLIMIT_RTTIME`.

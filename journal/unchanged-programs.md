@@ -99,3 +99,30 @@ and lets go when the bound passes an eighth of its period. No test tells the two
 ## Not done
 
 Loops on `CLOCK_REALTIME` or `CLOCK_TAI` are reported and not moved. Moving them would make the program's calendar wrong, and such a program has usually chosen its phase.
+
+## The rules for unusual programs
+
+The guide describes a program with one loop. These are the rules that we settled on for the rest.
+
+All threads and processes of a run see one clock, with these exceptions:
+
+- If there are several loops, each one's thread has its own step. Their clocks then differ by less than the longest period.
+- If one thread serves several timers, only the first looks punctual. Each other one fires on the tick after its own deadline. As it locks, it fires once off the schedule, so as not to hold up the thread.
+- `CLOCK_REALTIME` is never moved. So a relative timer that was made on it is punctual by `CLOCK_MONOTONIC`, and may look early by the calendar.
+- Programs outside the run and the kernel's timestamps keep the kernel's clock, which drifts away by some parts in a million. The time-outs of `poll` and its kin, and timers that are not moved, keep that clock's rate.
+
+A loop that is slower than both 100 ms and `--period` fires on some tick of `--period`. To make such loops fire together, give their own period.
+
+A timer with relative times is moved on any clock, with or without `epoll`. Its descriptor becomes readable about 300 µs early, and the read waits for the tick. A process may have 64 such timers.
+
+The clocks never go back, and no sleep ends early by them. Deadlines for locks, condition variables, semaphores and timers are translated for the kernel.
+A read takes about 10 ns longer, and 150 ns longer while several threads read without a break.
+
+| when | the loop |
+|---|---|
+| the bound passes `--max-error` | keeps to the schedule as well as the clock can. Its ticks count as untrusted |
+| the bound passes an eighth of the period too, or there is a pause or a move | keeps its pace by the kernel's clock. Its ticks count as untrusted |
+| the clock is trusted again | regains the phase at once, with one short period |
+
+The signal of `--on-untrusted` goes to each process that has a loop, also at the start if the clock is not trusted then. A tick that the program skipped counts as late.
+After 5 s the command warns of a period that does not fit, and if no thread has locked or no tick was on time. With no clock page it exits 3, and it refuses a program with 2.

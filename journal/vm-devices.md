@@ -70,3 +70,29 @@ explain it; we did not measure the offset. The test uses one vCPU.
 
 Another wrong guess: that UEFI leaves a driverless device switched off. Under OVMF the devices worked untouched. The udev rule
 that switches them on stays, for devices plugged in after boot, as the unplugging test's are.
+
+## How far each case has been run
+
+"Judged" means that every reading was compared with the host's clock.
+
+| | how far | not run |
+|---|---|---|
+| Both carriers, with a reader that has no privileges; pmem under kernel lockdown | judged | KVM, and so which mappings are cached; Secure Boot's own firmware |
+| A marked `stop` and `cont`; the guest's suspend and reboot; restarts of the daemon and agent; unplugging and plugging ivshmem devices | judged | a host's suspend |
+| Save, restore, snapshot revert, and live migration between hosts with different clocks | judged, on default settings, and marked by the hook alone. The hook was told that the VM ran under KVM, so that it vouched | hosts with different TSC frequencies |
+| The `-rt` kernel in lockdown: restore, migration, reboot, and the actuator example through a restore | the same. Once by hand: a 0.3.0 host | |
+| A restore before the guest's driver is loaded. On the `-rt` kernel: frozen file systems, power-off after a restore, and a reboot after a suspend | the guest gets a bound, or ends | |
+| A shutdown beside a disk whose flush is slow | the guest ends only after the flush | |
+| Adding and removing a vCPU; writing the TSC's register | judged | KVM, and so what it really does to the TSCs |
+| A host's CPU that comes online; a host that withdraws its TSC | with a stand-in for the kernel's files, and the udev rule in an emulated host | KVM |
+| `attach`, `detach`, transient VMs, clones, renames, a user for each QEMU, full shared memory | real libvirt, on VMs with no operating system | `invtsc` and the TSC's frequency, which are tested on the XML alone; a trial VM under KVM |
+| AppArmor | in an emulated host: the VM starts confined, and is marked | SELinux |
+| The systemd units | emulated boots, with refusals, crashes, hangs and pauses | on hardware |
+| The packages' upgrade from 0.5.0 and the way back, host first and guest first | under libvirt, with an application that reads throughout | on hardware |
+| vmclock, also from a systemd sandbox | with a file in place of the device | |
+
+Some of this was also run once by hand with libvirt 11.3 and QEMU 10.0: attaching, launches, save, restore, revert and migration.
+With QEMU 10.0 and Linux 7.3, so were both carriers, and the real vmclock device through a raw `loadvm`.
+
+No reading is judged at the very moment of a `stop`, since the emulator freezes the TSC just before it halts the CPU.
+The emulator also drops the fence before a read of the TSC, which hardware keeps. A reading can then date from a few hundred nanoseconds before its call, so the test's application waits that out.
