@@ -37,6 +37,7 @@ set_property(TEST packaging_mixed_releases APPEND PROPERTY FIXTURES_REQUIRED old
 cotime_pytest(mixed_readers long PROCESSORS 2 FIXTURES_REQUIRED packages)
 set_property(TEST packaging_mixed_readers APPEND PROPERTY FIXTURES_REQUIRED old_packages)
 cotime_pytest(mixed_consent long PROCESSORS 2 FIXTURES_REQUIRED old_packages)
+cotime_pytest(earlier_programs "live;long" FIXTURES_REQUIRED old_packages)
 cotime_pytest(priorities long PROCESSORS 4 FIXTURES_REQUIRED packages)
 
 # CTest starts the test of highest cost first. These take minutes and must wait for the packages, so a run would
