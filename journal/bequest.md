@@ -37,3 +37,17 @@ We kept this. Nothing shows that no handle of the old clock is left, and a guest
 The manual said 67 µs, the judge allowed 67.5, and the drawn histories a millisecond in all. The figure is a quantum of 65,536 ns plus the 1 µs above a date. The README's 66 µs is another one: the quantum alone, after a jump back with no marker.
 The judge and the histories now allow 67 µs for each marker. The histories at once found 107 µs after a single one.
 It was an observer in its private epoch that had missed two generations within one quantum, and so stood at the top of its own. That does not add up or reach any other handle, and the manual now says so.
+
+## A bound in question
+
+When an exchange contradicts the evidence, or a disruption comes without a marker, the bounds since the last exchange that confirmed them may
+have been false. An exchange confirms nothing if its round trip is over 1 µs longer than the bound is wide, since it would fit an error of that size too.
+
+The agent may also drop its evidence with nothing found: under other settings, or when its region is lost. The last bound then stays *in question*, through any outage or restart.
+A later bound that excludes it shows the stretch to be wrong, and so does another timescale. An exchange that is quick enough to confirm it closes the question.
+
+| While a bound is in question | What follows |
+|---|---|
+| The region has been lost, or an alarm comes | Its stamps lose their bound at once, since a marker may have been lost too. The stretch is logged only if it is not confirmed |
+| A marker comes | The question is dropped, and nothing is logged, since the counter may rightly have jumped |
+| The page is lost while no agent runs | All its stamps lose their bound. The next page takes the question from the bequest, and drops it at any disruption. If the region is lost too, [nothing can show](bugs/lost-page-hides-a-wrong-stretch.md) whether a jump was marked, so nothing is logged |

@@ -34,3 +34,16 @@ So going back loses only the dates. tests/store/test_releases.py runs the real p
 
 `DrawnHistories` in tests/store/histories_test.cpp draws saves, failed saves, kills, moves, changes of identity, and disks that are wiped or put back in mid-run.
 Built against the store of 0.4.0 (5f774ca), with only its calls adapted, it failed on 123 of its 160 seeds, and all seven chosen histories beside it failed too. It now passes on all.
+
+## Versions and automatic saves
+
+An agent's first save takes the host's UTC in milliseconds as its version, or adds a million if that would be no higher. Later ones add 1. If the loser of a merge has as high a version, the winner is given the next one.
+A repair takes seconds if the damage changes a file's size or time, and otherwise up to ten minutes.
+
+The agent also saves by itself while it is SYNCED: within seconds if nothing is stored, and afterwards only when a value has moved. To spare
+the disks, such saves grow rarer, down to one in 10 minutes. A host's guests take turns, so each waits up to 1 s for every hundred guests.
+
+`save` waits up to 3 s for the agent to measure the values. If it cannot, it saves the stored values again, or fails if there are none.
+
+A stored value changes only on evidence from the path. A restarted agent goes on with what the one before it had learned.
+The part of a stored asymmetry that [fades out of use](../docs/internals/synchronization.md) is saved again as it was, so `cotime status` may show a smaller value than `show` does.

@@ -39,3 +39,25 @@ before the last read. The first version took that for enough, and a test that wi
 both before and after. So a sync that changed anything, or came within a timestamp's grain of a change, is always followed by one more.
 
 **Left open.** If both disks lose a record within the second that a repair takes, it is gone, and nothing can tell.
+
+## When a copy is out of reach
+
+| Situation | `save` | `show` |
+|---|---|---|
+| A disk is slow | Waits, up to 40 s | Answers; just after a start, once that disk has flushed |
+| A disk hangs or is frozen | Fails after 40 s | As for a slow disk |
+| A disk is full or failing | Fails, and names the disk | Answers; fails if it knows no record and the failing disk may hold one |
+| The daemon is down | Fails after 2 s | Answers, using what the daemon last left in the region |
+| The daemon has not run since the region was made | Fails after 2 s | Fails after 2 s, since the guest's copy may be old |
+| Both disks lose the record before either is repaired, or the guest loses its disk and moves to another host | Versions go on from what is left | Shows what is left |
+
+A failed save is retried in the background, so its record may become durable later. Time is served in all of these cases:
+only threads that have no other work touch a state disk. A program that is starting waits for its disk for a second or two at most, and a killed one whose thread is stuck there does not keep the next from starting.
+Under systemd those threads hand their work to child processes named `cotime-disk`, so that systemd sees the program end. One that waits for a frozen disk stays until the thaw.
+
+A unit starts its program with no folder to write to in two cases. Saves then fail, and the unit's log says why. The program is restarted about a second after the folder has come.
+
+- The folder does not answer within half a second, as when its NFS or FUSE server is away.
+- /etc/fstab or a mount unit names the folder, or one above it, and that is not mounted. A save would be hidden by the mount. This includes `noauto`, so delete or mask an entry that you no longer use.
+
+A unit does wait for a mount of `/var` or `/var/lib`, like the rest of the system.

@@ -70,3 +70,16 @@ out of order. The guest was SYNCED again after 0.20 to 0.41 s, measured in steps
 | its QEMU runs as a user of its own | The hook lets that user, and no other, open the region |
 
 The hook does not vouch if the VM's own arguments to QEMU undo what `attach` adds.
+
+## What root does not trust
+
+Root runs `mark`, `provision` and the hooks in a folder that belongs to the daemon's user, and beside other users' files in `/dev/shm`. These programs:
+
+- follow no link in the folder, and give the files that they make there to its owner. They hold the folder open meanwhile, so it cannot be swapped for a link;
+- keep a file that has a name for QEMU in `/dev/shm` as root's, since its owner could replace that name. The folder's owner reaches it by its access control list;
+- take a file that another process maps for an earlier region only if its owner, its file system and its contents fit, and never by its name alone;
+- move aside whatever another user has put at the name by which QEMU opens a region;
+- give other users' processes 1 s in the search for earlier regions, which comes after the present ones are marked. If that is too little, they name the user and exit 1. A VM that libvirt has launched, and that is marked by name, needs no such search;
+- take turns by a file in `/run` that only root can open, and give up on it after about 2 s. The folder's owner takes turns by `turn.lock` in the folder. Root holds that too if it is free, but never waits for it.
+
+A reader's lock on `daemon.lock` or on a region keeps no program from starting. The owner then locks a private file beside it, `.owner-INODE`.

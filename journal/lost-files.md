@@ -32,3 +32,30 @@ These were tried beforehand, on a prototype or on paper:
 
 - A handle that cannot follow goes in steps. At first it stood still, unless it saw the host. [The agent now raises its ceiling](ceiling.md#after-it-was-put-in-place).
 - A handle that follows has a private epoch for a moment, so an application sees more ids than before. A recorder with room for 32 in a guest ran out within a minute of drawn faults.
+
+## What a handle can see
+
+A handle takes its files for lost if they are ended, cut short or written over, or if the region is claimed for another page.
+If the agent and the daemon have both been silent for half a second, nobody may be there to tell it. It then looks at the path every 20 ms, or four times a second while it is SYNCED.
+
+A SYNCED handle then only asks whether its region still has its name. If not, no marker could reach it, so it counts a disruption, and has no bound until an agent publishes again. It thus stays SYNCED on lost files for up to 0.75 s.
+
+| At the opening, the region | It counts as lost if |
+|---|---|
+| had a path that led to it | that path now leads to nothing, to another file, or to a deleted one. If the handle may no longer search the folder, `/proc` must show the region deleted |
+| was hidden | the page's path fails that test, or `/proc` shows the region deleted |
+| was a device | never, since the host needs no name to mark it |
+
+A handle cannot tell its own mount or `chroot` from a mount for everybody. So a program that hides these files from itself should do so before it opens the clock.
+A loss that it cannot see leaves it SYNCED until its bound lapses: under a filter that fails the look, by a mount that its namespace does not get, or of a hidden region that `/proc` does not show deleted. `cotime mark` [reaches it or exits 1](../docs/internals/clock-page.md#limits).
+
+A seccomp filter may kill a process for opening a socket, and a thread can count its filters but not read them. So a read asks the agent for its files only in these cases:
+
+- The thread has no filter.
+- It has the very filters under which `cotime_open` asked. That is known of the opening thread, and of others only if they inherited those filters.
+- It has only the filters that the program was started with, and is refused the region for want of permission, as after dropping root.
+- `cotime_open` asked, and `/proc` was hidden then too.
+
+Any other handle keeps the region that it has mapped, and its reads are all careful ones from then on. It [cannot follow to a new region](bugs/handle-that-dropped-root-never-follows.md).
+
+A handle comes back to its old epoch if the file was made whole again, with its claim, before the agent saw anything amiss.

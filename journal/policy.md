@@ -194,3 +194,35 @@ Staying on the estimate doubles the dropouts on drawn paths, and gives 153 of 50
 - That statistics could prevent overshoot. Going to the estimate once its variance was small overshot by 539 ns, and with thin rounds counting for less by 747. Rounds that are all late agree with each other. Only the proof's near edge is safe.
 - That most dropouts under random faults were the policy's. Nearly all come when the daemon or the agent has been dead for over 1.6 s, which is as long as an own oscillator's envelope allows.
 - That no avoidable dropout in 2,000 paths would mean none. At 4 in 10,000, half of all such runs show none.
+
+## The rules in full, at 96a5feb
+
+For the approach from the near edge:
+
+- A clock that is proved to be over 1 µs off goes to that edge. It stays there until SYNCED is within reach, or for 3 s. So does one that stands or runs free after a marker, however little it is behind.
+- It runs at that edge's frequency only if that is within 100 ppm of the one that was last measured, since any round may be the last for hours. Until then it keeps the measured one, and stays 10 µs short of the edge.
+- If no frequency has been measured yet, as in a boot, a clock that is behind always runs at its edge's. One that is ahead takes the measured frequency to be at least 100 ppm above nominal, as far as the proof allows.
+- Any other clock moves only as far as the proof forces it to. That holds through an outage, and until the estimate can be trusted.
+- After a boot or a marker, the estimate is trusted as soon as the guest has the margin to enter SYNCED. On a clean lane that takes about 90 ms.
+- Evidence that is over 400 ms old may owe its margin to the time before an outage. The estimate then needs new rounds that lie 100 ms apart and did not stall. If they are too slow for SYNCED, there must be 12 of them.
+- Until the twelfth round, a clock goes at most 200 ns in from its edge.
+
+For entering SYNCED:
+
+| the guest has | it enters SYNCED |
+|---|---|
+| had all its rounds on time | at once if its margin is 400 ms, less the time since its first samples, and at least 200 ms |
+| been kept waiting: a round has come 16 ms late, or the spans between rounds vary by over 2 ms on average, even from before a pause | at once if its margin is 400 ms plus half its longest gap between rounds. Otherwise as in the next row |
+| a shorter margin, as on a slow path | once that margin has held for a second. From 2.5 to 3 s after the first samples, two seconds in pieces will do |
+| a bound that is within 60 ns of 1 µs, or a margin under 12.5 ms | not yet |
+| a bound over 500 ns, and a margin under 50 ms | not yet. A short wait of the daemon for a core would use that up |
+| a wider envelope than the default, or a steered reference, that keeps its margin under 50 ms | once that margin has outlasted every gap between its rounds for a second, or for two in pieces as above. It needs only the 60 ns of room, and drops out whenever a round is later than its margin |
+
+A gap from before a pause or a dropout counts too, if it came twice. It counts for at most 400 ms, and fades in 32 times its length.
+A new agent in a dense crowd may wait for all its neighbours' starts. So in the first 400 ms of its rounds it needs 7.8 ms for each guest on a core that they may spin on, up to 1 s.
+
+A margin that rests on a few lucky exchanges is *discounted*. If only one round in ten is fast enough to keep the bound, we count a tenth of the margin.
+We count at least a sixteenth, unless the bound is within 100 ns of 1 µs.
+
+A bound that hovers near 1 µs could make the status flap. So each time that SYNCED is lost from a short margin, the guest waits twice as long before it enters again. The wait is from 0.2 to 1.6 s, and an outage clears it.
+A guest with a bound of 500 ns or less waits 2 s at most in all, counted from its first samples.

@@ -124,3 +124,62 @@ a profile shows no function that stands out but the spin, and the rest is cache 
 Responders take turns, so a guest's round trip now changes from round to round, between near and far cores. [tails.md](tails.md) traces the errors and slow recoveries that were left.
 
 The UTC model has one writer, so responders skip it while another is inside. One that hangs just there leaves UTC to age, honestly, until it runs again.
+
+## The schedule in full, at 96a5feb
+
+| the guest | for how long |
+|---|---|
+| waits for its first reply | 80 µs. Then it sends again, and waits twice as long each time |
+| gives up on the round | after 1.2 ms. With over 52 guests for each core that they [may spin on](../docs/internals/protocol.md#missed-rounds) it is less, down to 250 µs |
+| waits for each later reply | 80 µs, and gives up on a path after twice that in one round |
+| waits longer, if earlier replies had to queue in the host | by twice the time that they queued, up to 1.28 ms in all. A longer queue gives no samples |
+
+It knocks on the lane. After an unanswered round it tries the other path. Until a daemon has first written to its region, it only looks, 16 times a second at the slowest.
+
+A request that comes while another guest's is being served waits unseen, which is an error of the clock. So a responder serves no other lane while it waits for a burst's third and fourth requests.
+
+| rule | reason |
+|---|---|
+| A guest keeps to its own *place* in the period between rounds. Its port decides which | Places of 16 µs lie side by side in groups of 32, so one wake-up serves a group. Guests that resume together go back to their places, and so do not all come at once |
+| Its period is the usual one times a power of two, as its [policy](../docs/internals/synchronization.md#the-policy) asks | Guests at different rates still share wake-ups |
+| The daemon takes a new booking only from a guest that has sent a request since its last | A guest that keeps booking and never comes costs no more than a paused one |
+| At every *tick* of 7.8 ms, the daemon publishes its time and looks at every lane | Readers need that time, and a new guest has no other way to be noticed |
+
+A guest that has just booted or resumed knows the host's time from the last tick, and so is served within two rounds.
+
+A *rate limit* keeps rounds from overlapping. The daemon announces the shortest period that has a place for every guest, or 31 ms if that is less.
+That allows 488 guests at 128 Hz. `cotime status` shows the period in force.
+
+In a crowd, a SYNCED guest with `sync_hz = "auto"` also makes room for those that wait to enter. Its period is at least 100 µs for each guest of the host, up to 125 ms.
+It slows down only as far as its holdover margin has room for an outage of 400 ms and 16 periods.
+
+| when | a responder |
+|---|---|
+| a booking is within 100 µs, before or after | listens without a pause. It does not if some guest is between 1 and 62 ms late, since the host is then busy and the next guests will be late too |
+| guests are late | glances, with gaps of at least 100 µs |
+| a guest is less than 62 ms late | keeps the gap to half of the time for which that guest will spin |
+| a burst has ended, and other guests are due | *lingers* for up to 250 µs, since guests that wait for one core come one after another. It does not if that has been in vain of late, or if it may take no real-time priority |
+| another responder has promised the next glance | takes the one after, so that they take turns |
+| another responder is listening | sleeps, and looks again after 250 µs or more. If that one is in a real-time turn, the first to find it so comes back when the turn ends |
+
+Short gaps cost the daemon wake-ups, and long ones cost the guests spinning. The sum is least at a gap of √(50 µs ÷ *r*), where *r* is the rate at which guests are expected.
+A guest that is *t* late is expected within about *t* more. So *r* is the sum of 1 ÷ *t* over the late guests.
+A responder that has been waking late adds twice that lateness to the 50 µs. So a daemon that has used up its share of the CPU glances less often.
+
+On Linux 6.12 and later the responders ask for a short scheduler slice, which lets them onto a busy core sooner. They need no privilege.
+The daemon puts them back on their cores within 250 ms if a cpuset is rewritten. A responder that gets no turn on its own cores for 200 ms,
+as under a real-time task, may use all the daemon's cores for the next minute, or until a guest goes unanswered.
+
+An overloaded host must get fewer rounds, not more. So a guest *rests* after each round. All the guests together then wait on no more cores than the daemon allows them.
+That is half of the cores that it had at its start, or a quarter if it may take no real-time priority, and at least one.
+
+- The rest is the time that it spun, multiplied by the number of guests, and divided by those cores. So an overloaded host gets slower in proportion.
+- If its first knock went unanswered, it counts 100 µs more as spun, for the wake-up and the work.
+- Earlier time without spinning counts as rest in hand, so one long wait alone costs none.
+- A SYNCED guest never rests for more than 125 ms, or a sixteenth of its holdover margin. So it comes before those that wait to enter, and has many tries left before a dropout.
+
+| what happens | the guest |
+|---|---|
+| a round has no quick exchange | tries again as soon as its rest allows, whatever its period. It writes in its region since when it has gone unserved |
+| a round has no reply | books the next at another place, since a daemon that takes turns on its core is away at regular times |
+| the daemon's time has not moved since an unanswered round | sends nothing, so that spinning guests do not starve the next daemon |
