@@ -56,6 +56,16 @@ afterwards), so not all of that gain is real.
 What is left is `status` and `doctor`, at 125 ms for one guest and about 170 ms for 256. They wait for one round of a settled guest, and that wait is what makes a dead agent
 show at once. `mark --all` took 0.6 to 1.1 s with 256 agents resynchronizing on the tool's own core, and 44 ms with none running.
 
+## What outlasts a daemon
+
+Three entries in the folder of regions carry the log across a daemon's death. A reboot of the host loses them.
+
+| entry | why |
+|---|---|
+| `last-seen` | The next daemon learns from it which guests stopped or rebooted meanwhile |
+| `unlogged` | It has each guest's newest 128 events that still wait for the disk. The next daemon logs them |
+| `events`, a link | The tool finds the logs through it. If it cannot, it lists the four dropouts that each region holds, says so, and exits 3 |
+
 ## Capture
 
 The agent could have written the pcap itself. That would have put libpcap in every agent, and had a root process write

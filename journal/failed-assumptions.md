@@ -33,4 +33,9 @@ but still touches each new exchange. The last few guests are of that kind too, a
 
 A contradiction cannot say whether the step, the ramp or a floor was at fault, so all three give way together. Floors also go when a single exchange beats their sum.
 
-Nothing narrows again by itself: a quiet hour does not show that the cause has gone. A reboot does it, or a restart with other settings.
+Nothing narrows again by itself: a quiet hour does not show that the cause has gone. A reboot does it. After a restart with another envelope, the agent uses the wider of that and its own widened one.
+
+## Where a failure is remembered
+
+The clock page records it. In case the page is lost, so do the region and a file in the state folder. An agent that finds neither page nor region, and whose disk does not answer, cannot tell that from a boot.
+It starts with its settings, and takes in the file when the disk answers. If that brings news, it costs one dropout.

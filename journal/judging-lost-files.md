@@ -18,6 +18,21 @@ A first version also let a handle read UNSYNCED for a while after its page was t
 A scenario key for confined readers was tried first. `--random-faults` would have had to append a `[[group]]`, which TOML refuses after an inline `group = [...]`.
 Now every guest that can lose a file has one confined reader, and there is no key.
 
+## The rules in force
+
+When a guest loses its clock page or its region, it gets a new page in a new epoch. The checker then goes by these rules.
+
+| what | rule |
+|---|---|
+| order within an epoch | always holds |
+| one handle's own order | always holds, across epochs too |
+| order among handles, from one epoch to the next | holds, but for the known bug `handles-disagree-after-a-loss`. That covers the one epoch begun by a loss that no agent lived through, and a private epoch taken within 3 s of a cut. The report names it, and gives its size as `disorder_after_loss_ns` |
+| an observer's SYNCED reading | binds every later SYNCED one, and every other if markers have dates. A later epoch is excused after a loss that no agent lived through, or a cut once the regions' folder has been lost. A private one is excused after any loss |
+| a reader whose clock has never been set | breaks order if it reads UNSYNCED after another has had a time. After a loss that no agent lived through, that is the same known bug: for 3 s, or for good if the reader is confined |
+| a reader that stays in the old epoch | is not compared with readings of the new one. A confined reader's time outside SYNCED counts until the first loss |
+| dropouts | count, with the cause `lost_file`, until the guest has run freely for 3 s. They are not avoidable, since a handle must map the new page |
+| recovery | the 3 s run from the loss |
+
 ## What it found
 
 - On the code from before pages and regions were paired, `scenarios/cases/lost-files.toml` killed three readers with SIGBUS, stopped two agents from starting, and took one clock back by 390 ms.

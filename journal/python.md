@@ -20,6 +20,11 @@ member is looked up at import, because calling the enum is Python code and could
 
 An array call keeps the interpreter unless it has 100,000 samples. Giving it up for 40 µs of work can cost a 5 ms wait to get it back.
 
+## Signals
+
+The kernel may give a signal to any thread, but only the main one runs Python's handlers. So each wait of the main thread borrows the program's `signal.set_wakeup_fd`, and gives it back with every byte that was meant for it.
+That turns `warn_on_full_buffer` back on. On a cycle that threads share, it also makes the wait end about 4 µs later.
+
 # The watch
 
 A descriptor that the agent signals would be silent exactly when the agent is dead, and a thread in the library breaks programs that fork. A timer needs neither, because `cotime_synced_until` only

@@ -166,7 +166,7 @@ Unless stated, every row was measured at commit 5b42fe6. The release adds three 
 virtual time, and parts of `recovery`, `hidden` and `uneven`; ranges cover both commits. Only the model's silent row was measured after the third, at 0702cd1.
 
 Settings are the defaults unless a row says otherwise, and guests are processes. A figure is the worst guest's, as the range of three or more runs with fresh seeds. Misses are in **bold**.
-True error is taken at the far end of a [bracket](../docs/reference/report.md#how-a-reading-is-judged), so even a perfect clock shows 41 to 90 ns at p99 and 120 to 130 ns at worst.
+True error is taken at the far end of a [bracket](checker.md#the-rules-in-force), so even a perfect clock shows 41 to 90 ns at p99 and 120 to 130 ns at worst.
 No reading was wrong in any run. Recovery broke its promise once in `ferrowind`, and in a crowd on too few cores; each is told under its table.
 
 ### A plant's host through its faults (`ferrowind`)

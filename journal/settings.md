@@ -27,3 +27,5 @@ A state folder that cannot be used is a shortfall instead.
 
 `max_unchecked_s` must be at least 1. Below the 0.4 s that a guest must be able to ride out it never enters SYNCED, and 1 is the least that the tests run.
 A wide envelope can also keep a guest out of SYNCED, but it is a true statement about a poor oscillator, and the HOLDOVER bound is still of use. It is accepted.
+
+A `name` or `identity` is kept as typed, so `name = 1.10` is `"1.10"`. A drop-in must be a plain file, or a link to one or to `/dev/null`, since [a pipe would hang the start](bugs/fifo-drop-in-hangs-start.md).

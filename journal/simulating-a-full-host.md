@@ -33,6 +33,24 @@ A quota follows real CPU time, since a sleeping daemon under a quota is stopped 
 
 Real-time loops use SCHED_FIFO where it is allowed. Raising every other group's nice value was the other way to mimic them. The kernel lets an unprivileged user change one autogroup in 100 ms, so it was dropped.
 
+## The design as it stands
+
+**Scheduling groups.** A host's kernel shares the CPU between VMs, not between their threads. The simulator gets the same effect with no privilege, since Linux
+makes a scheduling group of each session. A guest's session holds its agent, loads, actuators and `--app`. The daemon is one more group, and is not pinned. Its weight is a guest's, unless the scenario has `packaged_weight`.
+This applies to every scenario that has `packaged_weight`, `cores`, `pinned`, a `load` or a `quota`. It needs `kernel.sched_autogroup_enabled = 1`, and a process that no cgroup's CPU controller covers.
+Otherwise threads compete one by one, and the report says so.
+The daemon may [take a real-time priority](../docs/guide/rollout.md#priorities) if the simulator may, as the packaged daemon does; `real_time_daemon = false` forbids it. An agent never may, since none in a VM can raise its vCPU.
+
+**Readers.** The built-in readers stay outside their guest's group, so they take none of its share. If the machine has more cores than `cores`, they and the simulator run on the others.
+If not, they share the load's cores. They then take at most 2,000 readings a second in each guest, in batches a quarter as often.
+The simulator then takes the lowest real-time priority, if it may, so that its faults land on time.
+With over 32 guests for each of the readers' cores, a guest has one such reader instead of three. Every reading is judged in all cases.
+
+**Real-time loads** need the right to use SCHED_FIFO. Without it, the loop runs at normal priority, and the simulator stops the agents for the same share of the time, in periods of at least 20 ms.
+For loops on the host it stops the daemon too. The report says when it did so.
+
+`packaged_weight` gives the daemon 87 times a guest's weight, where its package gives it 100. `short_slice` exists because Debian 12's kernel has no short time slice, and an agent in a VM cannot shorten its vCPU's.
+
 ## What the judge still excuses
 
 A path that is too slow for any proof is not the product's fault, and a slow test machine has one. So the excuse stays, but the exchanges must earn it: they kept coming, and the scenario had no load.

@@ -62,6 +62,18 @@ daemon, and readers apply it while the daemon is dead. Three traps, each with a 
 - The kernel's flag stays up after the leap, and an unsynchronized kernel hides the state that says so. There, only a month's last day counts.
 - A kernel that was never told the TAI offset counts leap seconds from 0, so "unset" is anything under 10 s.
 
+## Corners
+
+| case | what follows |
+|---|---|
+| A steady correction of up to 0.5% | It adds almost no true error, since the rate is measured |
+| A step that is small enough to pass for steering | It is within the bound. Between a daemon's first two looks that can be 0.1 ms, so those readings are not SYNCED |
+| The clock runs over 1% fast or slow | That does not count as keeping a suspended limit, since such a correction must soon end |
+| A daemon starts, or an alarm ends, in the last second of a day | It cannot tell whether that second has come before, so it gives no bound until midnight |
+| The clock is stepped on the day of a leap second | Linux drops the leap, but goes on announcing it. The daemon finds that out within 20 ms of midnight, as it would a step |
+| With a PTP device as the reference, the system clock steps forward while no daemon runs | That looks like a reference that was set back, so translations have no bound for the length of the step |
+| A step comes while the reference has an alarm | It is counted once the reference is fine again |
+
 ## Cost
 
 On an AMD EPYC VM, with `bench_translations`:

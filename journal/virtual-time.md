@@ -16,6 +16,23 @@ Readings are taken on both sides of every publish and every fault, where error a
 
 The page's model may fall back on the highest reading so far only after a disruption. If it always did, "never backwards" would hold by construction and test nothing.
 
+## What the model has
+
+| part | in virtual time |
+|---|---|
+| paths | a crossing between cores takes a floor plus an exponential extra, more for the first of a burst and often less for a hurried one. A stream gets two looks in each direction (`src/sim/virtual/wire.cpp`) |
+| the daemon | its stamps, queues, stalls and outages, and when it listens for each guest's rounds; not its CPU, so guests never wait for each other |
+| the clock page | its rules, but not its memory or races, which live runs and the model checks cover |
+| readings | exact, on both sides of every publish and every fault, and at random in between. `reads_per_s` is ignored |
+| `rogue` | a flood is 20 µs of ring backlog, a scribble loses 90% of ring requests, and a jam does nothing to others |
+| `load`, `quota` | there is no scheduler, so they become `gaps`. Under a load, the daemon and each selected guest lose 30% of the time, in gaps of 10 to 300 ms. A quota takes the rest of each period |
+| calibration | carried across restarts, perfectly |
+| `disk`, `file`, `save`, `second_host`, `fires_per_s`, gaps of a vCPU, and the keys that choose cores | not modelled; the events show as never landed |
+
+`--random-paths` draws the path: up to 1.5 µs of hidden delay and 3 µs of jitter, from 2% to all of the exchanges clean, bursts of up to 200 ms, ramps, a transport, a rate from 4 to 1,024 Hz,
+and a pause or outage every few seconds. A policy that was tuned on one file does well on that file, so judge it on paths that it has not seen.
+`--random-faults` draws no `frequency` event if any guest has a shared oscillator or an envelope of its own. It puts most lost files inside a pause or an outage.
+
 ## Speed
 
 CPU time for 100 hosts of scenarios/fleet.toml, on a machine that was busy with other work: 573 s at first (105 times real time), and 736 and 804 s (82 and 75 times) later, with

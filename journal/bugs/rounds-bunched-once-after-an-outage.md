@@ -2,7 +2,7 @@
 
 **Found by** two live runs in full test runs, while other tests ran on the machine's other cores.
 
-**How it showed.** After an outage of the daemon, [crowding](../../docs/reference/report.md) rose from 8.0 to 23.6 in ferrowind-shared.toml, on seed 1411768155, and from 1.8 to 6.3 beside real-time loops, on seed 1907098789. No guest left SYNCED for it.
+**How it showed.** After an outage of the daemon, [crowding](../checker.md#the-rules-in-force) rose from 8.0 to 23.6 in ferrowind-shared.toml, on seed 1411768155, and from 1.8 to 6.3 beside real-time loops, on seed 1907098789. No guest left SYNCED for it.
 
 **Cause.** The judge read when rounds started, which the machine decides, and not when they were due, which the agent does. The places of 24 guests lie within 400 µs, so they are as crowded as can be when they wake on time. Any delay scatters them.
 On a quiet machine the first seed gives a crowding of 41 before the outage and 43 after it. So the failed run's 23.6 was not high: its 8.0 was low.

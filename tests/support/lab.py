@@ -67,7 +67,7 @@ class Run:
         """`but_for` counts the breaches of each promise that the caller reports as a known bug.
 
         `known_bugs` names those that the scenario's faults may show by chance. The judge gives a breach such
-        a name only where the bug's cause was there: see docs/reference/report.md.
+        a name only where the bug's cause was there: see journal/checker.md.
         """
         promises = self.report["promises"]
         breaches = {name: each["breaches"] for name, each in promises.items() if each["breaches"]}
