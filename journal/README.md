@@ -1,0 +1,138 @@
+# Journal
+
+Each file is one design decision: the problem, how we knew of it, the options with their numbers, and our wrong guesses.
+A file describes the product as it was then. The [manual](../docs/README.md) describes it as it is.
+The code of the options that lost is in [experiments/](../experiments), and each bug has a file in [bugs/](bugs).
+
+To see why cotime has its shape, read [the estimator](estimator.md), [the ceiling](ceiling.md), [responders](responders.md) and [streams](streams.md).
+
+## Proving the time
+
+- [The order of the exchange, and hurried messages](exchange.md)
+- [Streamed legs](streams.md)
+- [A ring with no cursor](ring.md)
+- [Polling or windows; ring, lane or both](modes-and-paths.md)
+- [Choosing the estimator](estimator.md)
+- [Learning asymmetry](asymmetry.md)
+- [From 150 ns to under 100](precision.md)
+- [A shared oscillator](shared-oscillator.md)
+- [After an assumption has failed](failed-assumptions.md)
+
+## Entering SYNCED, and staying there
+
+- [A policy that fits on a page](policy.md)
+- [Entering SYNCED with no fixed wait](entering.md)
+- [No unbroken run of rounds](gaps.md)
+- [One round, written once](state-machines.md)
+
+## The clock that applications read
+
+- [A clock page whose readers leave a record](ceiling.md)
+- [Checking the ceiling with Spin](ceiling-model.md)
+- [A second look at the ceiling: a soak, and its changed tests](ceiling-second-look.md)
+- [The upgrade to the ceiling](ceiling-upgrade.md)
+- [The agent leaves its last model in the region](bequest.md)
+- [Only consent lowers a mark](consent.md)
+- [A page and its region belong together](page-and-region.md)
+- [One rule for lost files](lost-files.md)
+- [Cut regions, and the last races](last-races.md)
+- [What no reader can know about its counter](unseen-counters.md)
+- [The cost of a read](read-cost.md)
+- [Publishing the clock without going backwards or waiting](clock-page.md)
+- [Order across a jump, with readers that write nothing](order-without-marks.md)
+
+## Meeting on a full host
+
+- [A daemon that sleeps, and guests that book](sleeping-daemon.md)
+- [Responders that glance](responders.md)
+- [Fixed windows against glances, and the guests' budget](windows.md)
+- [The tails that glancing left](tails.md)
+- [Getting out of each other's way](sharing-cores.md)
+- [Responders that take real-time turns](real-time-responders.md)
+- [Responders that call each other, and the daemon's head start](calls.md)
+- [Responders that linger, and what a crowd's round costs](lingering.md)
+- [What holds a controller up](hold-ups.md)
+- [An agent beside a controller that never yields](real-time-agent.md)
+
+## Crowds
+
+- [Crowds that boot, and guests that have only just entered](crowds.md)
+- [A crowd's boot, stage by stage](crowds-boot.md)
+- [A lighter agent, and admission without a tick](light-agent.md)
+- [What an agent's start costs](agent-start.md)
+
+## Firing on time
+
+- [Waiting for a deadline](actuator-wait.md)
+- [A wait that sleeps in every cycle](sleeping-wait.md)
+- [The cycle, and its claim](cycle.md)
+- [Putting unchanged programs on one schedule](unchanged-programs.md)
+- [The bridge pairs the two clocks around each batch](bridge.md)
+- [Python at plant rates](python.md)
+
+## UTC, and other clocks
+
+- [Watching the reference, and naming its timescale](reference-watch.md)
+- [UTC and TAI within a microsecond](translation.md)
+- [A cycle on UTC or TAI keeps to the host's line](cycle-on-utc.md)
+- [Asking the time daemon what it follows](time-source.md)
+- [A system clock that is back within 3 s](chrony.md)
+
+## Virtual machines
+
+- [How an agent finds its regions in a VM, and how that was tested](vm-devices.md)
+- [virtio-pmem as the carrier](pmem-carrier.md)
+- [Room for the pmem device](pmem-room.md)
+- [Few accesses to the regions, and none that locks](device-accesses.md)
+- [The region on a PREEMPT_RT kernel](real-time-kernels.md)
+- [A region for each launch](launches.md)
+- [Who may say that a counter is sound](vouching.md)
+- [TSCs that move while a VM runs](moving-tscs.md)
+- [A fitness check for hardware that we have not seen](qualify.md)
+- [The speed of the commands for libvirt](libvirt-commands.md)
+
+## Calibration
+
+- [When a calibration is acknowledged](calibration-two-copies.md)
+- [One order for calibration records](calibration-order.md)
+- [How the calibration store uses SQLite](calibration-on-sqlite.md)
+
+## Running a plant
+
+- [Monitoring that cannot flatter](monitoring.md)
+- [The doctor's true cause, and one verdict](one-verdict.md)
+- [The event log and the capture](event-log.md)
+- [One module for events, and an answer to "was the time right?"](audit.md)
+- [Drop-ins, and refusals that name their line](settings.md)
+- [Units that restart inside the ride-through](systemd-units.md)
+- [Talking to systemd without its library](systemd-notify.md)
+- [Keeping one resource's trouble to itself](containing-faults.md)
+
+## Checking the promises
+
+- [The checker: judge every reading where it is taken](checker.md)
+- [The live simulator: load, cores and what went wrong](live-simulator.md)
+- [Virtual time: each guest alone, from start to end](virtual-time.md)
+- [Simulating a full host](simulating-a-full-host.md)
+- [A plant's load, in the benchmark and the simulator](plant-load.md)
+- [Judging readings across lost files](judging-lost-files.md)
+- [The independent check](independent-check.md)
+- [Twenty separate machines](fleet.md)
+- [Soaking the live tests](soak.md)
+- [A known bug fails the run](known-misses.md)
+- [Do the tests of lost data catch the bugs that they were written for?](tests-of-lost-data.md)
+- [A second reading of the tests that changed](second-reading.md)
+- [The design review](design-review.md)
+- [Where the manual promises less than the customer asked for](weaker-promises.md)
+- [Tests that get one try](ci.md)
+- [A test run that fits on two cores](build-time.md)
+
+## Figures
+
+- [The goals, measured beside 0.5.0](goal-figures.md)
+- [Against the baseline](against-baseline.md)
+- [The baseline](baseline.md)
+- [Measuring chrony and ptp4l beside cotime](peers.md)
+- [The figures of release 0.4.0](release-figures.md)
+- [What the fixes since 0.4.0 cost](cost-of-the-fixes.md)
+- [Making the product smaller](size.md)
