@@ -29,16 +29,14 @@ std::filesystem::path note_of(const Options& options) {
   return options.state / ((options.name.empty() ? "" : options.name + ".") + "failed-assumptions");
 }
 
-bool write_note(const std::filesystem::path& file, const Note& note) try {
+// The calibration store makes the folder.
+void write_note(const std::filesystem::path& file, const Note& note) {
   if (note.failures.all == sync::Failures{} && !note.failures.floors_failed) {
     regions::remove_entry(file);
-    return true;
+  } else {
+    const auto bytes = transport::Snapshot<Note>::of(note);
+    platform::replace_file(file, {reinterpret_cast<const char*>(&bytes), sizeof bytes}, 0644);
   }
-  const auto bytes = transport::Snapshot<Note>::of(note);
-  platform::replace_file(file, {reinterpret_cast<const char*>(&bytes), sizeof bytes}, 0644);
-  return true;
-} catch (const std::runtime_error&) {
-  return false;
 }
 
 struct Answer {
@@ -75,7 +73,8 @@ class FailureNote final : public Service {
   void tick() override {
     keep_in_region();
     if (!heard_) hear_disk();
-    if (heard_) keep_on_disk();
+    if (heard_ && latest_)
+      on_disk_.keep(*latest_, [file = file_, note = *latest_] { write_note(file, note); });
   }
 
  private:
@@ -93,18 +92,10 @@ class FailureNote final : public Service {
     if (!platform::is_ready(reading_)) return;
     const Answer answer = reading_.get();
     heard_ = answer.readable;
-    if (answer.absent) written_ = Note{context_.boot};
+    if (answer.absent) on_disk_.stored = Note{context_.boot};
     if (!answer.failures) return;
     context_.recall(*answer.failures);
     latest_.reset();
-  }
-
-  // The calibration store makes the folder, and says what is wrong with the disk if a write fails.
-  void keep_on_disk() {
-    if (platform::is_ready(writing_) && !writing_.get()) written_.reset();
-    if (!latest_ || latest_ == written_ || writing_.valid()) return;
-    writing_ = platform::run_detached([file = file_, note = *latest_] { return write_note(file, note); });
-    if (writing_.valid()) written_ = latest_;
   }
 
   const ServiceContext& context_;
@@ -112,8 +103,7 @@ class FailureNote final : public Service {
   std::future<Answer> reading_;
   bool heard_ = false;
   std::optional<Note> latest_;
-  std::optional<Note> written_;
-  std::future<bool> writing_;
+  platform::DiskCopy<Note> on_disk_;
 };
 
 }  // namespace

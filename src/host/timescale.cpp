@@ -9,7 +9,6 @@
 
 #include "base/kernel_clocks.h"
 #include "base/random.h"
-#include "platform/detached.h"
 #include "platform/machine.h"
 #include "regions/entries.h"
 #include "store/database.h"
@@ -59,15 +58,6 @@ platform::Mapping create_in(const fs::path& folder) {
   regions::remove_entry(folder / kFile);
   regions::create_entry(folder / kFile, {}, sizeof(TimescaleFile), 0644);
   return map_in(folder, Access::kWrite);
-}
-
-// It needs no flush, since it is of no use after a reboot.
-bool write_to_disk(const fs::path& folder, const TimescaleRecord& record) try {
-  store::create_durable_folder(folder);
-  create_in(folder).as<TimescaleFile>().write(record);
-  return true;
-} catch (const std::runtime_error&) {
-  return false;  // The calibration store says what is wrong with the disk.
 }
 
 // How far the reference has advanced beyond what steering explains. It is negative for a step back.
@@ -136,11 +126,11 @@ void TimescaleKeeper::keep() {
   } catch (const std::runtime_error&) {
     in_folder_.reset();  // The folder is gone or full, which the admission of guests reports.
   }
-  if (platform::is_ready(writing_) && !writing_.get()) id_on_disk_ = 0;
-  if (writing_.valid() || id_on_disk_ == record_.id) return;
-  writing_ = platform::run_detached(
-      [folder = options_.state, record = record_] { return write_to_disk(folder, record); });
-  if (writing_.valid()) id_on_disk_ = record_.id;
+  // It needs no flush, since it is of no use after a reboot.
+  id_on_disk_.keep(record_.id, [folder = options_.state, record = record_] {
+    store::create_durable_folder(folder);
+    create_in(folder).as<TimescaleFile>().write(record);
+  });
 }
 
 }  // namespace cotime::host

@@ -7,12 +7,12 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <future>
 #include <optional>
 
 #include "base/time.h"
 #include "host/options.h"
 #include "host/reference.h"
+#include "platform/detached.h"
 #include "platform/mapping.h"
 
 namespace cotime::host {
@@ -71,8 +71,7 @@ class TimescaleKeeper {
   TimescaleRecord record_;
   Continuity continuity_;
   std::optional<platform::Mapping> in_folder_;
-  std::uint64_t id_on_disk_ = 0;
-  std::future<bool> writing_;  // To the disk, which may be slow.
+  platform::DiskCopy<std::uint64_t> id_on_disk_;
 };
 
 }  // namespace cotime::host

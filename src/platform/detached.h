@@ -52,6 +52,36 @@ template <class T>
   return result.valid() && result.wait_until(deadline_in(within)) == std::future_status::ready;
 }
 
+// A value's copy on a disk that may hang. It has one detached write at a time.
+template <class Value>
+class DiskCopy {
+ public:
+  // Starts `write`, unless one is under way or the disk has `value`. If it throws, the next call tries again.
+  template <class Write>
+  void keep(const Value& value, Write write) {
+    if (is_busy() || stored == value) return;
+    writing_ = run_detached([value, write = std::move(write)]() -> std::optional<Value> {
+      try {
+        write();
+        return value;
+      } catch (const std::exception&) {
+        return std::nullopt;  // The calibration store says what is wrong with the disk.
+      }
+    });
+  }
+
+  // Whether a write is under way, after a wait for it of at most that long.
+  bool is_busy(Nanos wait = {}) {
+    if (is_ready(writing_, wait)) stored = writing_.get();
+    return writing_.valid();
+  }
+
+  std::optional<Value> stored;  // By the last write. Set it on learning better, while none is under way.
+
+ private:
+  std::future<std::optional<Value>> writing_;
+};
+
 // A time to wait for one result or several. Time in which the caller cannot run does not count.
 class Patience {
  public:

@@ -187,17 +187,14 @@ void create_folders(const fs::path& folder, const std::function<void(const fs::p
   });
 }
 
-bool write_in_held_folder(const std::filesystem::path& file, std::string_view bytes) noexcept try {
-  bool written = false;
-  in_held_folder(file, [&](const std::filesystem::path& held) {
+void write_in_held_folder(const fs::path& file, std::string_view bytes) {
+  in_held_folder(file, [&](const fs::path& held) {
     const auto opened = Descriptor::open(held, O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK, 0644);
     const struct stat facts = facts_of(opened);
-    written = S_ISREG(facts.st_mode) && facts.st_nlink == 1 && ::ftruncate(opened.get(), 0) == 0 &&
-              ::write(opened.get(), bytes.data(), bytes.size()) == std::ssize(bytes);
+    if (!S_ISREG(facts.st_mode) || facts.st_nlink != 1 || ::ftruncate(opened.get(), 0) != 0 ||
+        ::write(opened.get(), bytes.data(), bytes.size()) != std::ssize(bytes))
+      throw std::runtime_error("cannot write " + file.string());
   });
-  return written;
-} catch (const std::exception&) {
-  return false;
 }
 
 }  // namespace cotime::platform

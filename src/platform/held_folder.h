@@ -56,8 +56,8 @@ void set_socket_mode(const std::filesystem::path& socket, mode_t mode);
 // The start of that file. Root takes anything but a plain file in an exposed folder for a missing one.
 [[nodiscard]] std::string read_in_held_folder(const std::filesystem::path& file, std::size_t most_bytes);
 
-// Makes that plain file hold `bytes`, in a held folder and through no link. False if it cannot.
-[[nodiscard]] bool write_in_held_folder(const std::filesystem::path& file, std::string_view bytes) noexcept;
+// Makes that plain file hold `bytes`, in a held folder and through no link. Throws if it cannot.
+void write_in_held_folder(const std::filesystem::path& file, std::string_view bytes);
 
 // The folder's one spelling, with no link in it and no slash at its end. It need not exist. Throws the same.
 [[nodiscard]] std::filesystem::path honest_path(const std::filesystem::path& folder);

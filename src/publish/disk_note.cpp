@@ -10,7 +10,6 @@
 #include <string>
 #include <vector>
 
-#include "platform/detached.h"
 #include "platform/held_folder.h"
 
 namespace cotime::clock {
@@ -40,13 +39,14 @@ bool names(const fs::path& file, std::uint64_t number) {
 }
 
 // If two agents add at once and one is lost, its next look adds it again.
-bool add(const fs::path& file, std::uint64_t number) {
+void add(const fs::path& file, std::uint64_t number) {
   std::vector<std::uint64_t> numbers = numbers_in(file);
+  if (std::ranges::count(numbers, number) > 0) return;
   numbers.insert(numbers.begin(), number);
   numbers.resize(std::min(numbers.size(), kMostNumbers));
   std::string note;
   for (const std::uint64_t each : numbers) note += std::to_string(each) + '\n';
-  return platform::write_in_held_folder(file, note);
+  platform::write_in_held_folder(file, note);
 }
 
 }  // namespace
@@ -54,9 +54,7 @@ bool add(const fs::path& file, std::uint64_t number) {
 DiskNote::DiskNote(const fs::path& folder, const std::string& name)
     : file_(folder.empty() ? folder : folder / name) {}
 
-DiskNote::~DiskNote() {
-  if (writing_.valid()) writing_.wait_until(overdue_);
-}
+DiskNote::~DiskNote() { copy_.is_busy(overdue_ - steady_clock::now()); }
 
 std::optional<bool> DiskNote::lists(std::uint64_t number) const {
   if (file_.empty()) return false;
@@ -77,20 +75,17 @@ std::optional<DiskNote::Imprint> DiskNote::cached_imprint() const {
   return Imprint{facts.stx_ino, static_cast<std::uint64_t>(facts.stx_ctime.tv_sec), facts.stx_ctime.tv_nsec};
 }
 
-// The calibration store makes the folder, and says what is wrong with the disk if this fails.
+// The calibration store makes the folder.
 void DiskNote::keep(std::uint64_t number) {
-  if (platform::is_ready(writing_)) written_ = writing_.get();
-  const bool is_fresh = written_ && number == number_ && steady_clock::now() < overdue_;
-  if (file_.empty() || writing_.valid() || is_fresh) return;
+  if (file_.empty() || copy_.is_busy() || (copy_.stored == number && steady_clock::now() < overdue_)) return;
   // Two changes in one tick of the kernel's can leave one imprint, so it must have stood through two
   // attempts.
   const std::optional<Imprint> imprint = cached_imprint();
-  if (written_ && number == number_ && imprint && imprints_ == std::array{imprint, imprint}) return;
+  if (copy_.stored == number && imprint && imprints_ == std::array{imprint, imprint}) return;
   imprints_ = {imprints_[1], imprint};
-  number_ = number;
   overdue_ = steady_clock::now() + kDiskPatience;
-  writing_ =
-      platform::run_detached([file = file_, number] { return names(file, number) || add(file, number); });
+  copy_.stored.reset();
+  copy_.keep(number, [file = file_, number] { add(file, number); });
 }
 
 }  // namespace cotime::clock

@@ -1,4 +1,4 @@
-// A note in the state folder that lists the numbers last given to it, which name boots or consents. It speaks
+// A note in the state folder that lists the numbers last given to it, which name boots. It speaks
 // when every other trace of them is lost. No call here waits long for a disk that hangs.
 #pragma once
 
@@ -6,9 +6,10 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
-#include <future>
 #include <optional>
 #include <string>
+
+#include "platform/detached.h"
 
 namespace cotime::clock {
 
@@ -33,10 +34,8 @@ class DiskNote {
   [[nodiscard]] std::optional<Imprint> cached_imprint() const;
 
   std::filesystem::path file_;
-  std::uint64_t number_ = 0;  // Of the last attempt.
-  std::future<bool> writing_;
-  std::chrono::steady_clock::time_point overdue_;  // For `writing_`.
-  bool written_ = false;
+  platform::DiskCopy<std::uint64_t> copy_;
+  std::chrono::steady_clock::time_point overdue_;   // For the last attempt.
   std::array<std::optional<Imprint>, 2> imprints_;  // Before the last two attempts.
 };
 
