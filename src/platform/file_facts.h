@@ -28,17 +28,27 @@ namespace cotime::platform {
   return facts;
 }
 
-// The file's identity, type, owner and links, without asking its file system's server, which may hang.
-[[nodiscard]] inline struct stat cached_facts_of(const std::filesystem::path& path, int flags = 0) {
+// Those that we use, without asking the file system's server, which may hang. The rest is as for fstatat().
+[[nodiscard]] inline struct stat cached_facts_of(const std::filesystem::path& path, int flags = 0,
+                                                 int from = AT_FDCWD) {
   struct statx cached{};
-  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | flags, STATX_BASIC_STATS, &cached);
+  ::statx(from, path.c_str(), AT_STATX_DONT_SYNC | flags, STATX_BASIC_STATS, &cached);
   struct stat facts{};
   facts.st_dev = makedev(cached.stx_dev_major, cached.stx_dev_minor);
   facts.st_ino = cached.stx_ino;
   facts.st_mode = cached.stx_mode;
   facts.st_uid = cached.stx_uid;
   facts.st_nlink = cached.stx_nlink;
+  facts.st_size = static_cast<off_t>(cached.stx_size);
+  facts.st_mtim = {cached.stx_mtime.tv_sec, cached.stx_mtime.tv_nsec};
+  facts.st_ctim = {cached.stx_ctime.tv_sec, cached.stx_ctime.tv_nsec};
   return facts;
+}
+
+// Changes whenever the file does, and no copy or move keeps it. 0 if there is no file.
+[[nodiscard]] inline std::uint64_t imprint_of(const struct stat& facts) {
+  return facts.st_ino +
+         static_cast<std::uint64_t>(facts.st_ctim.tv_sec * 1'000'000'000 + facts.st_ctim.tv_nsec);
 }
 
 constexpr std::string_view kOwnDescriptors = "/proc/thread-self/fd/";

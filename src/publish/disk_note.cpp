@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/openat2.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -10,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "platform/file_facts.h"
 #include "platform/held_folder.h"
 
 namespace cotime::clock {
@@ -49,6 +49,14 @@ void add(const fs::path& file, std::uint64_t number) {
   platform::write_in_held_folder(file, note);
 }
 
+// 0 if the kernel would have to ask the disk. It costs a tenth of a detached look.
+std::uint64_t cached_imprint(const fs::path& path) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
+  const platform::Descriptor file{
+      static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how))};
+  return platform::imprint_of(platform::cached_facts_of("", AT_EMPTY_PATH, file.get()));
+}
+
 }  // namespace
 
 DiskNote::DiskNote(const fs::path& folder, const std::string& name)
@@ -63,25 +71,13 @@ std::optional<bool> DiskNote::lists(std::uint64_t number) const {
   return answer.get();
 }
 
-// Empty if the kernel would have to ask the disk. It costs a tenth of a detached look.
-std::optional<DiskNote::Imprint> DiskNote::cached_imprint() const {
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
-  const platform::Descriptor file{
-      static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, file_.c_str(), &how, sizeof how))};
-  struct statx facts{};
-  if (file.get() < 0 ||
-      ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO | STATX_CTIME, &facts) != 0)
-    return std::nullopt;
-  return Imprint{facts.stx_ino, static_cast<std::uint64_t>(facts.stx_ctime.tv_sec), facts.stx_ctime.tv_nsec};
-}
-
 // The calibration store makes the folder.
 void DiskNote::keep(std::uint64_t number) {
   if (file_.empty() || copy_.is_busy() || (copy_.stored == number && steady_clock::now() < overdue_)) return;
   // Two changes in one tick of the kernel's can leave one imprint, so it must have stood through two
   // attempts.
-  const std::optional<Imprint> imprint = cached_imprint();
-  if (copy_.stored == number && imprint && imprints_ == std::array{imprint, imprint}) return;
+  const std::uint64_t imprint = cached_imprint(file_);
+  if (copy_.stored == number && imprint != 0 && imprints_ == std::array{imprint, imprint}) return;
   imprints_ = {imprints_[1], imprint};
   overdue_ = steady_clock::now() + kDiskPatience;
   copy_.stored.reset();

@@ -29,14 +29,10 @@ class DiskNote {
   void keep(std::uint64_t number);
 
  private:
-  using Imprint = std::array<std::uint64_t, 3>;  // Changes with the file.
-
-  [[nodiscard]] std::optional<Imprint> cached_imprint() const;
-
   std::filesystem::path file_;
   platform::DiskCopy<std::uint64_t> copy_;
-  std::chrono::steady_clock::time_point overdue_;   // For the last attempt.
-  std::array<std::optional<Imprint>, 2> imprints_;  // Before the last two attempts.
+  std::chrono::steady_clock::time_point overdue_;  // For the last attempt.
+  std::array<std::uint64_t, 2> imprints_{};        // Before the last two attempts.
 };
 
 }  // namespace cotime::clock

@@ -167,9 +167,7 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
 }
 
 std::uint64_t PageOwner::token() const {
-  const struct stat facts = facts_of(next_to(path_, kTokenSuffix));
-  return facts.st_ino +
-         static_cast<std::uint64_t>(facts.st_ctim.tv_sec * 1'000'000'000 + facts.st_ctim.tv_nsec);
+  return platform::imprint_of(facts_of(next_to(path_, kTokenSuffix)));
 }
 
 std::uint64_t PageOwner::keep_token(bool wanted) const try {

@@ -221,9 +221,7 @@ void Database::checkpoint() {
 
 Database::Imprint Database::imprint(const fs::path& file) {
   using platform::facts_of;
-  const struct stat main = facts_of(file);
-  return {main.st_ino, static_cast<std::uint64_t>(main.st_ctim.tv_sec),
-          static_cast<std::uint64_t>(main.st_ctim.tv_nsec), facts_of(log_of(file)).st_ino,
+  return {platform::imprint_of(facts_of(file)), facts_of(log_of(file)).st_ino,
           facts_of(fs::absolute(file).parent_path()).st_ino};
 }
 

@@ -78,7 +78,7 @@ class Database {
   static void set_aside(const std::filesystem::path& file);
 
   // Changes when the main file does, or when the log or the folder is replaced. A commit leaves it as it is.
-  using Imprint = std::array<std::uint64_t, 5>;
+  using Imprint = std::array<std::uint64_t, 3>;
   [[nodiscard]] static Imprint imprint(const std::filesystem::path& file);
 
   // Flushes a closed database's files and their names. A commit flushes only the log, and `cp` nothing.

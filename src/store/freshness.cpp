@@ -1,10 +1,8 @@
 #include "store/freshness.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 
+#include "platform/file_facts.h"
 #include "store/database.h"
 #include "store/deposits.h"
 
@@ -40,12 +38,9 @@ Freshness::Files Freshness::look() const {
 }
 
 Freshness::FileState Freshness::state_of(const std::filesystem::path& file) {
-  struct statx facts{};
-  if (::statx(AT_FDCWD, file.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE | STATX_MTIME, &facts) != 0)
-    return {};
-  return {facts.stx_ino, facts.stx_size,
-          system_clock::time_point{std::chrono::seconds{facts.stx_mtime.tv_sec} +
-                                   std::chrono::nanoseconds{facts.stx_mtime.tv_nsec}}};
+  const struct stat facts = platform::cached_facts_of(file);
+  return {facts.st_ino, facts.st_size,
+          system_clock::from_time_t(facts.st_mtim.tv_sec) + std::chrono::nanoseconds{facts.st_mtim.tv_nsec}};
 }
 
 }  // namespace cotime::store

@@ -24,7 +24,7 @@ class Freshness {
  private:
   struct FileState {
     std::uint64_t inode = 0;
-    std::uint64_t size = 0;
+    std::int64_t size = 0;
     std::chrono::system_clock::time_point modified;
 
     friend bool operator==(const FileState&, const FileState&) = default;
