@@ -18,6 +18,7 @@
 #include "base/blocked_signals.h"
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
+#include "platform/program.h"
 
 namespace cotime::cli {
 namespace {
@@ -72,15 +73,6 @@ bool gains_rights(const std::filesystem::path& path) {
          (::getuid() != 0 && ::getxattr(path.c_str(), "security.capability", nullptr, 0) > 0);
 }
 
-[[noreturn]] void become(std::vector<std::string>& command, pid_t parent) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // The one deadly signal that cannot be passed on.
-  std::vector<char*> words(command.size() + 1);
-  for (std::size_t i = 0; i < command.size(); ++i) words[i] = command[i].data();
-  if (::getppid() == parent) ::execvp(command[0].c_str(), words.data());
-  ::dprintf(STDERR_FILENO, "cotime: cannot start %s: %m\n", words[0]);
-  ::_exit(kExitCannotRun);
-}
-
 }  // namespace
 
 void require_reachable(const std::string& program) {
@@ -107,13 +99,10 @@ int supervise(std::vector<std::string> command, Nanos delay, const std::function
   ::sigprocmask(SIG_BLOCK, &awaited, &usual_mask);
   const auto usual_action = std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, the status is lost.
   const pid_t parent = ::getpid();
-  const pid_t child = ::fork();
-  if (child < 0) throw_errno("cannot start " + command[0]);
-  if (child == 0) {
+  const pid_t child = platform::start_program(std::move(command), [&] {
     static_cast<void>(std::signal(SIGCHLD, usual_action));
     ::sigprocmask(SIG_SETMASK, &usual_mask, nullptr);
-    become(command, parent);
-  }
+  });
 
   std::optional<Nanos> look_at = read_clock(CLOCK_MONOTONIC) + delay;
   int status = 0;

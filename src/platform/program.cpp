@@ -1,9 +1,11 @@
 #include "platform/program.h"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 
 #include "base/errors.h"
@@ -27,6 +29,20 @@ void finish_output() {
 }
 
 }  // namespace
+
+pid_t start_program(std::vector<std::string> command, const std::function<void()>& prepare) {
+  std::vector<char*> words(command.size() + 1);
+  for (std::size_t i = 0; i < command.size(); ++i) words[i] = command[i].data();
+  const pid_t parent = ::getpid();
+  const pid_t child = ::fork();
+  if (child < 0) throw_errno("cannot start " + command[0]);
+  if (child > 0) return child;
+  prepare();
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() == parent) ::execvp(command[0].c_str(), words.data());
+  ::dprintf(STDERR_FILENO, "cotime: cannot start %s: %m\n", words[0]);
+  ::_exit(kExitCannotRun);
+}
 
 void run_program(const char* program, const std::function<int()>& body) noexcept {
   const int exit_code = exit_code_of(program, [&] {

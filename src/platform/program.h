@@ -1,9 +1,16 @@
-// What every program does about the state that it inherits from whoever starts it, and how it ends.
+// How a program is started, what it does about the state that it inherits, and how it ends.
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
+#include <string>
+#include <vector>
 
 namespace cotime::platform {
+
+// Runs the command in a child, which first calls `prepare`. The kernel kills it when the calling thread ends.
+[[nodiscard]] pid_t start_program(std::vector<std::string> command, const std::function<void()>& prepare);
 
 // For main(). As exit_code_of(), but no file that `body` opens becomes a standard descriptor, and output that
 // cannot be written is a failure. It then ends the process with that code. No library is shut down first,

@@ -1,7 +1,6 @@
 #include "qualify/trial.h"
 
 #include <fcntl.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include "base/errors.h"
 #include "platform/descriptor.h"
 #include "platform/procfs.h"
+#include "platform/program.h"
 #include "regions/regions.h"
 
 namespace cotime::qualify {
@@ -31,23 +31,14 @@ fs::path installed(const std::string& program) {
                            "; install the package cotime-host");
 }
 
-// The kernel kills the child if this process dies.
 pid_t spawn(std::vector<std::string> command, int output) {
-  std::vector<char*> words;
-  words.reserve(command.size() + 1);
-  for (std::string& word : command) words.push_back(word.data());
-  words.push_back(nullptr);
-  const pid_t pid = ::fork();
-  if (pid < 0) throw_errno("cannot start " + command[0]);
-  if (pid > 0) return pid;
-  sigset_t none;
-  ::sigemptyset(&none);
-  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  ::dup2(output, STDOUT_FILENO);
-  ::dup2(output, STDERR_FILENO);
-  ::execv(words[0], words.data());
-  ::_exit(kExitCannotRun);
+  return platform::start_program(std::move(command), [output] {
+    sigset_t none;
+    ::sigemptyset(&none);
+    ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
+    ::dup2(output, STDOUT_FILENO);
+    ::dup2(output, STDERR_FILENO);
+  });
 }
 
 }  // namespace
