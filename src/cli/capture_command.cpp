@@ -34,7 +34,7 @@ int capture(const CaptureArguments& arguments) {
   const std::uint64_t agent = reply.value("agent", std::uint64_t{0});
   // A reply holds only so many, so what the agent has when the time is up may take several.
   for (std::optional<std::uint64_t> last; !last || reply.at("next") < *last;) {
-    if (reply.at("exchanges").empty()) std::this_thread::sleep_for(100ms);  // The agent's own pace.
+    if (reply.at("exchanges").empty() || reply.at("next") == reply["end"]) std::this_thread::sleep_for(100ms);
     const bool over = std::chrono::steady_clock::now() >= end;
     reply = control::call(arguments.clock, {{"command", "capture"}, {"from", reply.at("next")}});
     if (reply.value("agent", std::uint64_t{0}) != agent)

@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "control/control.h"
 #include "guest/calibration_keeper.h"
-#include "guest/capture.h"
 #include "guest/chrony_feed.h"
 #include "guest/counter_watch.h"
 #include "guest/devices.h"
@@ -19,6 +18,7 @@
 #include "guest/silence_watch.h"
 #include "guest/status_service.h"
 #include "guest/timing_loop.h"
+#include "monitor/shortfalls.h"
 #include "monitor/trouble.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
@@ -40,9 +40,10 @@ constexpr Nanos kGlance = 10ms;
 constexpr Nanos kWaitForARound = 1500ms;
 
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
+  add_status_commands(context);
   std::vector<std::unique_ptr<Service>> services;
-  for (const auto start : {start_calibration_keeper, start_status_service, start_event_log, start_capture,
-                           start_chrony_feed, start_failure_note}) {
+  for (const auto start :
+       {start_calibration_keeper, start_event_log, start_chrony_feed, start_failure_note}) {
     services.push_back(start(context));
   }
   return services;
@@ -132,10 +133,8 @@ class Agent {
                  .report = [this] { return loop_.report(); },
                  .inherited = loop_.inherited(),
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
-                 .wake = [this] { loop_.doorbell().ring(); },
                  .boot = writer_.boot(),
                  .recall = [this](const sync::FailureRecord& noted) { loop_.recall(noted); },
-                 .tap = &loop_.tap(),
                  .counter = [this] { return writer_.counter_now(); }},
         services_(start_services(context_)),
         control_(options_.clock, commands_) {}
@@ -156,6 +155,7 @@ class Agent {
       watch_counter();
       hand_out_rounds();
       for (const auto& service : services_) service->tick();
+      monitor::log_shortfalls();
       const records::GuestReport report = loop_.report();
       if (report.rounds != rounds) platform::send_sign_of_life();
       rounds = report.rounds;
@@ -250,6 +250,8 @@ class Agent {
       {{"new-epoch", {[this](const json& request) {
           return start_new_epoch(loop_, commands_.ending, request.value("force", false));
         }}},
+       {"capture",
+        {[this](const json& request) { return loop_.tap().fetch(request, loop_.report().agent_id); }}},
        {"suspend", {[this](const json&) { return prepare_for_suspend(loop_, commands_.ending); }}}}};
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;

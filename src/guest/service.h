@@ -1,10 +1,8 @@
-// The agent's work besides timing: calibration, the event log, capture and the feed to chrony.
+// The agent's work besides timing: calibration, the event log and the feed to chrony.
 // Services never run on the timing thread, and cannot delay it.
 #pragma once
 
 #include <array>
-#include <atomic>
-#include <boost/lockfree/spsc_queue.hpp>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -35,23 +33,6 @@ struct ExchangeRecord {
   Packet follow_up;
 };
 
-// The way from the timing thread to a capture. Its memory is touched only once one has run.
-struct ExchangeTap {
-  struct Numbered {
-    std::uint64_t number = 0;
-    ExchangeRecord exchange;
-  };
-
-  // Whoever opens the tap and then reads the count gets every exchange from that number on.
-  void offer(const ExchangeRecord& exchange) {
-    if (const std::uint64_t number = count++; open) queue.push({number, exchange});
-  }
-
-  std::atomic<bool> open = false;
-  std::atomic<std::uint64_t> count = 0;
-  boost::lockfree::spsc_queue<Numbered> queue{4096};
-};
-
 // What the timing thread hands over after a round.
 struct RoundRecord {
   void add(const ptp::Sample& sample) { recent[samples++ % recent.size()] = sample; }
@@ -76,12 +57,9 @@ struct ServiceContext {
   std::optional<records::GuestReport> inherited;
   // Hands a stored calibration to the timing thread.
   std::function<void(const Calibration&)> adopt;
-  // Brings the next tick forward to now.
-  std::function<void()> wake = [] {};
   std::uint64_t boot = 0;  // Names this boot of this guest.
   // Hands the timing thread what an earlier agent had seen fail.
   std::function<void(const sync::FailureRecord&)> recall = [](const sync::FailureRecord&) {};
-  ExchangeTap* tap = nullptr;
   // Reads the guest's counter. This one is only for the services' own thread.
   std::function<RawTime()> counter;
 };

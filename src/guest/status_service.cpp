@@ -6,7 +6,6 @@
 #include "control/control.h"
 #include "monitor/describe.h"
 #include "monitor/heartbeat.h"
-#include "monitor/shortfalls.h"
 #include "regions/regions.h"
 
 namespace cotime::guest {
@@ -51,20 +50,14 @@ json status_of(const ServiceContext& context) {
   return status;
 }
 
-class StatusService final : public Service {
- public:
-  void tick() override { monitor::log_shortfalls(); }
-};
-
 }  // namespace
 
-std::unique_ptr<Service> start_status_service(const ServiceContext& context) {
+void add_status_commands(const ServiceContext& context) {
   auto& commands = context.commands.by_name;
   commands["status"] = {[&context](const json&) { return status_of(context); }, control::Allow::kAnyone};
   commands["state-folder"] = {[&context](const json&) { return state_folder(context); },
                               control::Allow::kAnyone};
   commands["name"] = {[&context](const json&) { return context.options.name; }, control::Allow::kAnyone};
-  return std::make_unique<StatusService>();
 }
 
 }  // namespace cotime::guest

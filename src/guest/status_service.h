@@ -1,12 +1,10 @@
 // Answers the control command "status", for `cotime status` and `cotime doctor`.
 #pragma once
 
-#include <memory>
-
 #include "guest/service.h"
 
 namespace cotime::guest {
 
-[[nodiscard]] std::unique_ptr<Service> start_status_service(const ServiceContext& context);
+void add_status_commands(const ServiceContext& context);
 
 }  // namespace cotime::guest

@@ -7,6 +7,7 @@
 #include <stop_token>
 
 #include "base/handoff.h"
+#include "guest/capture.h"
 #include "guest/consent_keeper.h"
 #include "guest/consent_slot.h"
 #include "guest/evidence_keeper.h"
