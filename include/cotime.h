@@ -2,9 +2,9 @@
  *
  * An open handle keeps working when the agent or the host daemon restarts. A read that returns SYNCED needs
  * neither of them to run. It makes no system call, but to look for lost files once both are silent. In a
- * sandbox, cotime_open waits for the agent for 1 s at most. A read may wait for it too, if it finds its files
- * lost or an update half done, but gives up each such wait after 50 ms. Every call but cotime_close may be
- * made by many threads at once on one handle. */
+ * sandbox, cotime_open waits for the agent for 1 s at most. So does a read that finds its files lost, for
+ * 2 ms at most. No other read waits for it. Every call but cotime_close may be made by many threads at once
+ * on one handle. */
 #ifndef COTIME_H
 #define COTIME_H
 
@@ -49,9 +49,9 @@ cotime_reading cotime_now(cotime_clock* clock);
 int cotime_is_member(cotime_clock* clock);
 
 /* ON_TIME: the clock reads between the deadline and tolerance_ns after it. LATE: it reads later.
- * UNTRUSTED outranks both, and returns early: error_ns passed max_error_ns, a disruption came, or the clock
- * is held after a pause. -EINTR on a signal. After anything but ON_TIME, re-arm from a fresh reading. `woke`
- * may be null. */
+ * UNTRUSTED outranks both, and returns early: error_ns passed max_error_ns, a disruption or a new epoch came,
+ * or the clock is unset or held after a pause. -EINTR on a signal, and -EINVAL for a negative limit. After
+ * anything but ON_TIME, re-arm from a fresh reading. `woke` may be null. */
 enum { COTIME_ON_TIME = 0, COTIME_LATE = 1, COTIME_UNTRUSTED = 2 };
 int cotime_wait_until(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
                       cotime_reading* woke);

@@ -21,7 +21,7 @@ void declare(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
   config::add_path(app, "--regions", options.regions, "The folder of shared-memory regions");
   config::add_path(app, "--state", options.state,
-                   "The folder for the host's copy of each guest's calibration");
+                   "The folder for event logs and the host's copy of calibration");
   config::add_name(app, "--identity", options.identity,
                    "Names this host in calibration; by default the machine id");
   app.add_option("--metrics", options.metrics, "ADDRESS:PORT for Prometheus, or off");

@@ -43,7 +43,7 @@ void declare(CLI::App& app, Arguments& arguments) {
          "Overrides the file's seed; with neither, a fresh one is drawn")
       ->type_name("N");
   auto* const own_app = app.add_option("--app", arguments.live.app,
-                                       "Runs in every guest, with sh -c, in place of the built-in readers")
+                                       "Runs in every guest, with sh -c, beside one built-in reader")
                             ->type_name("COMMAND");
   app.add_flag("--json", arguments.live.as_json, "Prints the report as JSON instead of a table");
   auto* const is_virtual =
