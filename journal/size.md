@@ -8,7 +8,7 @@ The product is `src` without `src/sim`:
 
 ## Where it grew
 
-It had 35,468 lines at 0.5.0 (ba1bd4e), and 41,406 at 7a02b92. Each file is counted whole, under its main job.
+It had 35,468 lines at 0.5.0 (ba1bd4e), 41,406 at 7a02b92, and 43,025 at d1894e0, after all the changes below. In this table each file is counted whole, under its main job.
 
 | job | 0.5.0 | 7a02b92 | growth |
 |---|---|---|---|
@@ -38,17 +38,55 @@ We expected to find thousands of lines of repeated logic, hand-made plumbing and
 | Includes that a source file does not use, by its names, in eight folders | 8 at most |
 | Reading the command, `vm`, `platform`, `regions`, `qualify`, `config`, `control`, `store` and `library` | The changes below |
 
+Our second guess was that those searches had looked for the wrong thing: two designs for one job share no text. So we listed the jobs that seemed to be done several times, and merged them.
+That was mostly wrong too. Each copy was about ten lines on top of a mechanism that was already shared, and the merged form, with its declaration and comment, is as long.
+
 ## What went
 
 | change | lines | cost |
 |---|---|---|
 | One `replace_file` for four drafts that were renamed, one `read_up_to` for five loops, and one way to mark guests for the command and the hook | −66 | A kill between the write and the rename now leaves a hidden draft. Two of the four reused one name before |
 | One function in place of a class for SQLite's statements; the simulator's own way to ask for a lock's owner | −68 | Each row's statement is prepared afresh. See below |
+| A capture reads the one ring that the timing thread writes. A queue, a second buffer, a timed lease and two of the agent's services went | −53 | A checksum for each recorded exchange. Recording ends 4,096 exchanges after the last call, in place of 5 s |
+| One `statx` call for three, and one mark of a changed file for three | −7 | |
+| One `DiskCopy` for the timescale, the failed assumptions and the list of boots | 0 | |
+| One `start_program` for `cotime run` and `cotime qualify` | +3 | |
+
+The last two stayed because each leaves one copy of logic that is easy to get wrong. Only one of the two forks had noticed a parent that died before its child was bound to it.
 
 When 512 guests save at once, the host's commit took 13.9, 7.4 and 8.8 ms before, and 14.5, 9.6 and 10.3 ms after. Those are medians of 20 commits, in alternating runs of `bench_calibration` on a busy VM.
 The daemon looks for saves only every 50 ms, so we took that cost.
 
+At 1,024 rounds a second, captures of 2 s held 17,500 to 19,100 exchanges and missed none. That was three runs of each pairing of this agent or 0.5.0's with this command or 0.5.0's.
+
 Three drafts are still renamed in their own way, since none of them is a file's bytes: a listening socket, a hard link for QEMU, and the clock page, which is in use before it gets its name.
+
+## What was built, and lost
+
+The patches are in [experiments/size](../experiments/size).
+
+| option | lines | result |
+|---|---|---|
+| A thread for each socket, in place of the one that gives them turns | −68 | The control socket's tests pass. But the agent has 6 threads, and [the aim is 4](light-agent.md) |
+| Search a database's bytes for records, in place of opening it without its log or without its locks | −36 | The store's unit, history and power-cut tests pass. But a search cannot tell that a database is half written, so a save might be ranked without a record that it should follow. It also skips a record of a later format. We could not show that to be safe |
+| Root holds a folder only by walking its path, without the two shortcuts | −21 | More system calls in every start, which [a crowd pays for](crowds.md) |
+
+With all three, a start took 6.7 ms of CPU in each of three runs, against 6.7, 6.1 and 5.7 without them. Those are medians of 15 starts on a busy VM, with the builds taking turns, for the lasting threads but the timing thread. We did not time each by itself.
+
+## What looked like one job, and is not
+
+These were read, and not built.
+
+| candidates | what we found |
+|---|---|
+| The agent's socket servers | The lender and both control sockets already share one `Listener`. The HTTP server is the daemon's, and on TCP |
+| Threads that a hung disk may keep | All come from `run_detached`. Calibration's must last, because it holds the state folder open to tell a move from a deletion |
+| Four brackets of two clocks | They share a loop of five lines. They differ in which clock is outside, in what spoils a try, and in when to stop |
+| Line fits | The agent's is least squares. That of `qualify` asks whether any line exists, and shares no code with the agent that it checks. The system clock's model already uses the agent's `Proof` |
+| Searches of `/proc` | Those for running programs and for earlier regions already share `search_processes`. The library's reader may not allocate |
+| Locks | They differ in kind: one names its owner, one is a short turn that may be given up, and one outlasts its process. Programs of two releases must also agree on each. `HeldFolder` is no lock |
+| `status`, `doctor`, the metrics and `qualify` | All take a guest's condition from `condition_of`, and `status` and `qualify` quote the doctor. The reference's states are worded twice, once for the log and once with a remedy |
+| The parts of calibration | Agent and daemon share the store, the ledger and the disk thread. The rest is each side's half of the protocol, and the handling of disks that are full, hung, damaged, shared or restored |
 
 ## What stays, and why
 
@@ -58,8 +96,7 @@ These were weighed by reading, and not built.
 |---|---|---|
 | Stop reading the calibration offers of 0.3.0 and 0.4.0 | 7 | Their form must still be written, since 0.5.0 reads it first. A guest that is not yet upgraded would lose its second copy |
 | Number a save without regard to undated records | 9 | Those records are stored data, and may come back with a disk |
-| One way for root to hold a folder, without `openat2` | 10 | That call is what [made a crowd's start cheaper](crowds.md) |
-| `replace_file` for the notes of boots and consents | 15 | They are written in place, which needs no new room on a full disk |
+| `replace_file` for the note of boots | 15 | It is written in place, which needs no new room on a full disk |
 | A library's HTTP server for the metrics | 130 | We had one, and [six idle connections stopped it](containing-faults.md) |
 | CLI11 itself in each command | 100 | Every command's file would compile it |
 | Move the TOML getters and `PageModel`, which only the simulator and tests use | 170 | The code would only move |
