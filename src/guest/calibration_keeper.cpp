@@ -11,6 +11,7 @@
 #include "base/shortfalls.h"
 #include "control/control.h"
 #include "guest/calibration_policy.h"
+#include "rounds/timetable.h"
 #include "store/disk_thread.h"
 #include "store/reconciler.h"
 #include "sync/epochs.h"
@@ -60,6 +61,7 @@ class CalibrationKeeper final : public Service {
     exchange();
     const records::GuestReport report = context_.report();
     const bool due = !saving_ && reconciler_.heard_both() && measured_here(report) &&
+                     Steady::now() >= arrived_ + boot_of_all_ &&
                      automatic_.due(report, stored_calibration(), Steady::now());
     if (automatic_.has_turn(due, port_, Steady::now())) {
       try {
@@ -146,6 +148,7 @@ class CalibrationKeeper final : public Service {
       if (host->timescale != timescale_ || first) arrive(host->timescale);
       reconciler_.locate(host->guest_id, host->host_id, first ? mailboxes.offer().read() : std::nullopt);
       port_ = host->port;
+      boot_of_all_ = rounds::boot_of_all(*host);
       steering_limit_ppm_ = host->steering_limit_ppm;
       host_shortfalls_ = host->shortfalls;
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
@@ -327,6 +330,7 @@ class CalibrationKeeper final : public Service {
   store::Receipt receipt_;     // The last that was in the mailbox.
   std::uint64_t timescale_ = 0;
   std::uint64_t port_ = 0;
+  Nanos boot_of_all_{};
   double steering_limit_ppm_ = 0;
   Steady::time_point arrived_;
   std::uint64_t host_serial_ = 0;

@@ -7,12 +7,16 @@
 #include "events/files.h"
 #include "events/status_changes.h"
 #include "events/writer.h"
+#include "rounds/timetable.h"
+#include "transport/layout.h"
 
 namespace cotime::guest {
 namespace {
 
 // So new a line waits for the next tick. A boot or a short dropout then takes one write, after it is over.
 constexpr Nanos kFresh = std::chrono::milliseconds{50};
+
+constexpr std::array<std::string_view, 3> kCausesInABoot{"agent_started", "clock_set", "bound_proved"};
 
 events::Writer::Disk disk_of(const std::filesystem::path& state) {
   constexpr std::size_t kMostBytes = std::size_t{2} << 20;
@@ -33,6 +37,7 @@ class EventLog final : public Service {
 
   void on_round(const RoundRecord& round) override {
     for (nlohmann::json& event : changes_.observe(round.report, round.recent, round.samples)) {
+      only_booted_ &= std::ranges::count(kCausesInABoot, event["cause"].get<std::string>()) > 0;
       if (!name_.empty()) event["guest"] = name_;  // Guests that are processes may share a state folder.
       const Nanos age = age_of(round.report);
       event["age_ns"] = age.count();
@@ -45,12 +50,23 @@ class EventLog final : public Service {
   void tick() override {
     writer_.collect();
     look();
-    if (write_from_ > read_clock(CLOCK_MONOTONIC)) return;
+    if (write_from_ > read_clock(CLOCK_MONOTONIC) || waits_for_the_crowd()) return;
     write_from_.reset();
     writer_.write();
   }
 
  private:
+  // In a crowd's boot, making the log's files can keep the rounds from their core for over a second. So while
+  // the log has only that boot to tell, it waits until the boot is over, and then for its turn by its port.
+  [[nodiscard]] bool waits_for_the_crowd() const {
+    if (!only_booted_) return false;
+    const auto host = context_.region()->as<transport::GuestRegion>().host.read();
+    if (!host) return false;
+    const Nanos boot = rounds::boot_of_all(*host);
+    const Nanos turn = boot + rounds::spread_over(boot, static_cast<std::uint16_t>(host->port));
+    return read_clock(CLOCK_MONOTONIC) < started_ + turn;
+  }
+
   // The most by which that round precedes its line.
   [[nodiscard]] Nanos age_of(const records::GuestReport& round) const {
     const records::GuestReport newest = context_.report();
@@ -82,6 +98,8 @@ class EventLog final : public Service {
   events::StatusChanges changes_;
   records::GuestReport logged_;  // Of the last round that was shown.
   std::optional<Nanos> write_from_;
+  Nanos started_ = read_clock(CLOCK_MONOTONIC);
+  bool only_booted_ = !context_.inherited;
   events::Writer writer_;
 };
 

@@ -37,9 +37,8 @@ Action AgentMachine::on(const Woke& event) {
   least_period_ = std::min(event.host.least_period, kRest);
   cores_ = static_cast<std::int64_t>(std::clamp<std::uint64_t>(event.host.cores_to_spin_on, 1, INT32_MAX));
 
-  // A fair scheduler makes an agent pay for its start: it may wait until each neighbour has had a turn.
   has_entered_ = has_entered_ || synchronizer_.holdover_margin() > Nanos::zero();
-  synchronizer_.expect_gap(has_entered_ ? Nanos::zero() : kTick * guests() / cores_);
+  synchronizer_.expect_gap(has_entered_ ? Nanos::zero() : boot_of_all(event.host));
 
   // Spinning for a dead daemon would, summed over the guests, starve the one that is starting.
   sent_ = std::exchange(daemon_lives_, false);

@@ -12,6 +12,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "records/host_info.h"
 #include "sync/settings.h"
 
 namespace cotime::rounds {
@@ -55,9 +56,14 @@ struct Booking {
 
 // Rounds start this long after the multiples of their period. Groups of adjacent places are spread over each
 // of the usual periods, and nobody moves when a guest joins or leaves. Ports count from 1.
+//
+// On a full host the daemon waits milliseconds for a group, whatever its size. So a great crowd makes longer
+// groups, not more.
 [[nodiscard]] inline Nanos phase_of(std::uint16_t port) {
-  constexpr int kGroup = 32;
-  return spread_over(kSlowestPeriod, (port - 1) / kGroup) + kPlace * ((port - 1) % kGroup);
+  constexpr int kRow = 32;
+  constexpr int kGroups = 8;
+  const int row = (port - 1) / kRow;
+  return spread_over(kSlowestPeriod, row % kGroups) + kPlace * (row / kGroups * kRow + (port - 1) % kRow);
 }
 
 // The rate limit: a period must have a place for every guest. Past that, bursts overlap, requests wait unseen
@@ -70,6 +76,16 @@ struct Booking {
 // cores with each that is awake, so it needs most of them asleep.
 [[nodiscard]] constexpr std::uint64_t cores_to_spin_on(std::size_t cores, bool daemon_may_rise) {
   return cores / (daemon_may_rise ? 2 : 4);
+}
+
+// About how long the host's cores are full if all its guests start together. A fair scheduler then makes a
+// guest wait for as long as all the others would take to do what it did.
+[[nodiscard]] constexpr Nanos boot_of_all(const records::HostInfo& host) {
+  constexpr Nanos kLongest = std::chrono::seconds{4};  // 1,024 guests on 4 cores.
+  const std::int64_t guests = std::clamp(host.least_period, kPlace, kRest) / kPlace;
+  const auto cores =
+      static_cast<std::int64_t>(std::clamp<std::uint64_t>(host.cores_to_spin_on, 1, INT32_MAX));
+  return std::min(kTick * guests / cores, kLongest);
 }
 
 // The first time after `time` that lies `phase` after a multiple of `period`.

@@ -175,6 +175,21 @@ TEST(Timetable, GuestsHavePlacesOfTheirOwnAtTheDefaultRateAndBelow) {
   }
 }
 
+TEST(Timetable, TheLargestCrowdHasPlacesOfItsOwnInNoMoreGroupsThanAQuarterOfIt) {
+  const auto groups_of = [](std::uint16_t guests, Nanos period) {
+    std::multiset<Nanos> places;
+    for (std::uint16_t port = 1; port <= guests; ++port) places.insert(phase_of(port) % period);
+    int groups = 1;
+    for (auto place = std::next(places.begin()); place != places.end(); ++place) {
+      EXPECT_GE(*place - *std::prev(place), kPlace);
+      groups += *place - *std::prev(place) > kPlace ? 1 : 0;
+    }
+    return groups;
+  };
+  for (const Nanos period : {8 * kTick, 16 * kTick})
+    EXPECT_EQ(groups_of(1024, period), groups_of(256, period));
+}
+
 TEST(Timetable, AHostOfTheUsualSizeIsServedInOneWakeUpThatIsDueAnyway) {
   for (std::uint16_t port = 1; port <= 24; ++port) EXPECT_LT(phase_of(port), 500us);
 }

@@ -12,6 +12,7 @@
 #include "guest/calibration_policy.h"
 #include "host/calibration_replica.h"
 #include "regions/regions.h"
+#include "rounds/timetable.h"
 #include "store/samples.h"
 #include "support/scratch_folder.h"
 
@@ -55,9 +56,15 @@ class Services : public testing::Test {
     stop_daemon();
     replica_ = host::start_calibration_replica(host_context_);
     announcer_ = repeat([this] {
-      region_->as<transport::GuestRegion>().host.write(
-          {.host_id = 7, .guest_id = 1, .serial = ++announcements_});
+      region_->as<transport::GuestRegion>().host.write({.host_id = 7,
+                                                        .guest_id = 1,
+                                                        .least_period = rounds::least_period(guests_),
+                                                        .serial = ++announcements_});
     });
+  }
+  void set_guests(std::size_t guests) { guests_ = guests; }
+  records::HostInfo host() {
+    return region_->as<transport::GuestRegion>().host.read().value_or(records::HostInfo{});
   }
   void stop_daemon() {
     announcer_ = {};
@@ -115,6 +122,7 @@ class Services : public testing::Test {
   records::GuestReport report_ = synced_for(1s);  // Enough to save when asked, but not unasked.
   std::vector<Calibration> adopted_;
   std::uint64_t announcements_ = 0;
+  std::atomic<std::size_t> guests_ = 0;
   host::Options host_options_{.state = folder_ / "host"};
   guest::Options guest_options_{.state = folder_ / "guest", .identity = "one"};
   control::Commands commands_;
@@ -242,6 +250,16 @@ TEST_F(ServicesThatWait, ItSavesByItselfButNeverReplacesKnowledgeWithAGuess) {
   ASSERT_TRUE(eventually([&] { return show() != nullptr; }));
   set_report({});
   EXPECT_EQ(save().at("frequency_ppb"), kLearned.frequency_ppb);
+}
+
+TEST_F(ServicesThatWait, ItDoesNotSaveByItselfWhileACrowdMayBeBooting) {
+  set_guests(256);
+  const auto started = std::chrono::steady_clock::now();
+  ASSERT_TRUE(eventually([&] { return host().least_period > 0ns; }));
+  start_agent();
+  set_report(synced_for(3s));
+  ASSERT_TRUE(eventually([&] { return show() != nullptr; }));
+  EXPECT_GT(std::chrono::steady_clock::now() - started, 2s);
 }
 
 TEST(AutomaticSaves, NeedEvidenceAndAChangeAndGrowRare) {
