@@ -1,5 +1,5 @@
-// What the reference has done while the daemon watched it. An agent with no ceiling that sees an alarm late
-// goes by this, where it would otherwise have to allow for a reference that stood still for all of its
+// What the reference has done while the daemon watched it. Only an agent of release 0.5.0 reads it. If that
+// sees an alarm late, it would otherwise have to allow for a reference that stood still for all of its
 // absence.
 //
 // It is part of HostInfo, which a daemon of any release writes afresh before it serves. So no later daemon
@@ -9,7 +9,6 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <optional>
 
 #include "base/time.h"
 
@@ -36,17 +35,6 @@ struct Account {
     setbacks[1].length += setbacks[0].length;
     std::ranges::rotate(setbacks, setbacks.begin() + 1);
     setbacks.back() = setback;
-  }
-
-  // The most that the reference has lost since the daemon published `published`.
-  [[nodiscard]] std::optional<Nanos> lost_after(HostTime published) const {
-    constexpr Nanos kLongest{std::int64_t{1} << 58};
-    if (timescale == 0 || published <= since) return std::nullopt;
-    Nanos lost{};
-    for (const Setback& setback : setbacks) {
-      if (published <= setback.until) lost += std::clamp(setback.length, Nanos::zero(), kLongest);
-    }
-    return lost;
   }
 };
 

@@ -32,9 +32,6 @@ class DeadlineStore {
   // is not as `expected`. Otherwise a sequentially consistent store.
   [[nodiscard]] static bool commit(std::atomic<std::uint64_t>& word, std::uint64_t expected,
                                    std::uint64_t value);
-  [[nodiscard]] static bool commit(std::atomic<std::uint64_t>& word, std::uint64_t value) {
-    return commit(word, word.load(), value);
-  }
 };
 
 }  // namespace cotime::transport

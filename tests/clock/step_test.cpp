@@ -127,7 +127,7 @@ TEST(DeadlineStore, IsDroppedAfterAStallThatOnlyItsTimerSees) {
     DeadlineStore::watch();
     for (const auto end = std::chrono::steady_clock::now() + 20ms; std::chrono::steady_clock::now() < end;) {
     }
-    EXPECT_FALSE(DeadlineStore::commit(word, 1));
+    EXPECT_FALSE(DeadlineStore::commit(word, word.load(), 1));
   }
   EXPECT_EQ(word, 0);
 }
