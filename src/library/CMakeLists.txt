@@ -1,8 +1,8 @@
 # What the daemon, the tools and the tests use too.
-add_library(cotime_library STATIC bridge.cpp course.cpp kernel_clock.cpp sleeper.cpp translator.cpp waiter.cpp)
+add_library(cotime_library STATIC bridge.cpp course.cpp kernel_clock.cpp sleeper.cpp translator.cpp)
 target_link_libraries(cotime_library PUBLIC cotime_clock)
 
-add_library(cotime SHARED api.cpp bridge_api.cpp cycle.cpp hold.cpp translation_api.cpp watch.cpp)
+add_library(cotime SHARED api.cpp bridge_api.cpp cycle.cpp hold.cpp translation_api.cpp wait.cpp watch.cpp)
 add_library(cotime::cotime ALIAS cotime)
 target_link_libraries(cotime PRIVATE cotime_library)
 # Pairing two results into one vector store makes it wait for both, through memory.

@@ -7,8 +7,6 @@
 
 #include "base/default_paths.h"
 #include "library/opening.h"
-#include "library/sleeper.h"
-#include "library/waiter.h"
 
 // Programs built on earlier headers have these on their stacks.
 static_assert(sizeof(cotime_reading) == 32 && sizeof(cotime_wait) == 56 && sizeof(cotime_stamp) == 32);
@@ -54,18 +52,6 @@ cotime_reading cotime_now(cotime_clock* clock) { return clock->reader.now(); }
 int cotime_is_member(cotime_clock* clock) { return clock->reader.is_member() ? 1 : 0; }
 
 int64_t cotime_synced_until(cotime_clock* clock) { return cotime::ns(clock->reader.outlook().synced_until); }
-
-int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading) {
-  return cotime::clock::wait_step(clock->reader, *wait, *reading);
-}
-
-void cotime_interrupt_on(int fd) { cotime::clock::interrupt_on(fd); }
-
-// For callers that do not compile the header.
-int(cotime_wait_until)(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
-                       cotime_reading* woke) {
-  return cotime_wait_here(clock, deadline_ns, tolerance_ns, max_error_ns, woke);
-}
 
 cotime_stamp cotime_stamp_now(cotime_clock* clock) { return clock->reader.stamp(); }
 

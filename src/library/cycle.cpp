@@ -17,7 +17,6 @@
 #include "library/opening.h"
 #include "library/scale_reader.h"
 #include "library/sleeper.h"
-#include "library/waiter.h"
 
 namespace cotime::clock {
 namespace {

@@ -18,6 +18,13 @@ constexpr Nanos kNotice = std::chrono::milliseconds{1};
 // In a VM a shorter timer can expire before the thread has left the CPU, which the kernel counts as no sleep.
 constexpr Nanos kShortestSleep = std::chrono::microseconds{20};
 
+// Whether `now` can be fired on, given that the disruptions and the epoch are still those of the wait.
+[[nodiscard]] inline bool trusts(Reader& reader, const cotime_reading& now, std::int64_t max_error_ns) {
+  // A clock that stands at a marker may do so for as long as the daemon is away.
+  return now.status != COTIME_UNSYNCED && now.error_ns <= max_error_ns &&
+         (now.error_ns != COTIME_UNBOUNDED || !reader.outlook().stands);
+}
+
 // A backup aims to wake at the deadline, and so is a little late half of the time.
 enum class Punctuality : bool { kExact, kBackup };
 
