@@ -1,7 +1,7 @@
 #include "host/utc_dropouts.h"
 
 #include "host/system_clock_model.h"
-#include "library/translator.h"
+#include "library/scales.h"
 
 namespace cotime::host {
 namespace {

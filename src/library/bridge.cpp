@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "library/translator.h"
+#include "library/scales.h"
 
 namespace cotime::clock {
 namespace {

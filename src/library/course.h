@@ -11,7 +11,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "library/translator.h"
+#include "library/scales.h"
 
 namespace cotime::clock {
 

@@ -7,6 +7,7 @@
 #include "library/course.h"
 #include "library/hold.h"
 #include "library/open_segment.h"
+#include "library/translator.h"
 
 namespace cotime::clock {
 
