@@ -103,10 +103,10 @@ int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noe
   int failure = attach(*result, ceiling_.c_str(), {}, may_be_member);
   if (failure == 0 && !may_be_member) return 0;
   // A filter may kill for a socket. Only the opening may find that out, unless it had rights that are gone.
-  if (earlier == nullptr || socket_leave_.covers_this_thread() ||
-      (failure == EACCES && SocketLeave::is_as_started())) {
+  if (earlier == nullptr || socket_permit_.covers_this_thread() ||
+      (failure == EACCES && SocketPermit::is_as_started())) {
     const Loan loan = borrow(lender_.c_str(), patience);
-    if (earlier == nullptr) socket_leave_.note_survival();
+    if (earlier == nullptr) socket_permit_.note_survival();
     if (loan.failure == EMFILE) return EMFILE;
     if (loan.failure == ETIMEDOUT) return EBUSY;
     if (loan.failure == 0) {

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "clock/files.h"
-#include "clock/filters.h"
+#include "clock/socket_permit.h"
 
 namespace cotime::clock {
 
@@ -66,7 +66,7 @@ class Tracker {
   std::string path_;
   std::string ceiling_;
   std::string lender_;
-  SocketLeave socket_leave_;
+  SocketPermit socket_permit_;
 };
 
 // Hides the library's system calls from its caller: errno stays, and the thread is not cancelled in them.

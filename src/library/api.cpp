@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/default_paths.h"
-#include "library/opening.h"
+#include "library/api.h"
 
 // Programs built on earlier headers have these on their stacks.
 static_assert(sizeof(cotime_reading) == 32 && sizeof(cotime_wait) == 56 && sizeof(cotime_stamp) == 32);

@@ -3,8 +3,8 @@
 
 #include <cmath>
 
+#include "library/api.h"
 #include "library/bridge.h"
-#include "library/opening.h"
 
 struct cotime_bridge {
   cotime_bridge(cotime_clock& clock, clockid_t id, double limit)

@@ -12,11 +12,11 @@
 #include <memory>
 #include <utility>
 
-#include "library/bell.h"
+#include "library/api.h"
 #include "library/hold.h"
-#include "library/opening.h"
 #include "library/scale_reader.h"
 #include "library/sleeper.h"
+#include "library/tick_timer.h"
 
 namespace cotime::clock {
 namespace {
@@ -64,15 +64,16 @@ class Cycle {
         scale_(scale ? std::make_unique<ScaleReader>(reader, *scale) : nullptr) {}
   Cycle(const Cycle&) = delete;
   Cycle& operator=(const Cycle&) = delete;
-  ~Cycle() { delete bell_.load(); }
+  ~Cycle() { delete timer_.load(); }
 
   int step(Turn& turn, Punctuality punctuality, cotime_tick& tick) {
-    Bell* const bell = bell_.load(std::memory_order_acquire);  // Pairs with descriptor(), which makes it.
+    TickTimer* const timer =
+        timer_.load(std::memory_order_acquire);  // Pairs with descriptor(), which makes it.
     const bool exact = punctuality == Punctuality::kExact;
     if (std::exchange(turn.begun, 1) == 0) {
       done();
       if (const int failure = Hold::enrol()) return -failure;
-      turn.rung_for = bell != nullptr && exact && bell->answer() ? 1 : 0;
+      turn.rung_for = timer != nullptr && exact && timer->answer() ? 1 : 0;
     }
     Prospect ahead = look(punctuality, tick);
     const auto next_sleep = [&] {
@@ -89,23 +90,23 @@ class Cycle {
       return -EINTR;
     }
     // Before the spin, so that the system call comes neither between the tick and the caller, nor after it.
-    if (bell != nullptr && (exact || ahead.left <= 0)) set_for_following(*bell, ahead);
-    return ahead.left <= 0 && hold_.try_take() ? claim(turn, punctuality, bell, tick) : COTIME_WAITING;
+    if (timer != nullptr && (exact || ahead.left <= 0)) set_for_following(*timer, ahead);
+    return ahead.left <= 0 && hold_.try_take() ? claim(turn, punctuality, timer, tick) : COTIME_WAITING;
   }
 
   void done() { hold_.release(); }
 
   // Throws std::system_error or std::bad_alloc.
   [[nodiscard]] int descriptor() {
-    Bell* bell = bell_.load();
-    if (bell != nullptr) return bell->descriptor();
-    auto made = std::make_unique<Bell>(reader_, Nanos{parameters_.period});
-    if (!bell_.compare_exchange_strong(bell, made.get())) return bell->descriptor();
-    bell = made.release();
+    TickTimer* timer = timer_.load();
+    if (timer != nullptr) return timer->descriptor();
+    auto made = std::make_unique<TickTimer>(reader_, Nanos{parameters_.period});
+    if (!timer_.compare_exchange_strong(timer, made.get())) return timer->descriptor();
+    timer = made.release();
     const bool took = hold_.try_take();
-    set_for_next(*bell);
+    set_for_next(*timer);
     if (took) done();
-    return bell->descriptor();
+    return timer->descriptor();
   }
 
   // On the cycle's timescale. `woke` is the same moment on the reference.
@@ -165,14 +166,15 @@ class Cycle {
   }
 
   // Under the hold, which it keeps unless the wait goes on.
-  int claim(const Turn& turn, Punctuality punctuality, Bell* bell, cotime_tick& tick) {
+  int claim(const Turn& turn, Punctuality punctuality, TickTimer* timer, cotime_tick& tick) {
     const bool was_paced = paced_.get() != kNone;
     const Prospect ahead = look(punctuality, tick);
     if (ahead.left <= 0) move_on(ahead, tick);
-    if (bell != nullptr && ahead.result == COTIME_UNTRUSTED) set_for_next(*bell);
+    if (timer != nullptr && ahead.result == COTIME_UNTRUSTED) set_for_next(*timer);
     if (ahead.result != COTIME_WAITING) return ahead.result;
-    // The bell rang at the pace of an untrusted clock. A loop must not be held up until a distant first tick.
-    if (bell != nullptr && was_paced && turn.rung_for != 0 && set_for_next(*bell) > kNotice) {
+    // The timer rang at the pace of an untrusted clock. A loop must not be held up until a distant first
+    // tick.
+    if (timer != nullptr && was_paced && turn.rung_for != 0 && set_for_next(*timer) > kNotice) {
       tick = {.woke = tick.woke};
       return COTIME_UNTRUSTED;
     }
@@ -191,22 +193,22 @@ class Cycle {
   }
 
   // For the tick after the one that is about to be given out.
-  void set_for_following(Bell& bell, const Prospect& ahead) const {
+  void set_for_following(TickTimer& timer, const Prospect& ahead) const {
     if (ahead.aim == kNone) return;
     const std::int64_t on =
         (std::max<std::int64_t>(-ahead.left, 0) / parameters_.period + 1) * parameters_.period;
-    bell.set(ahead.aim + on, Nanos{ahead.left + on});
+    timer.set(ahead.aim + on, Nanos{ahead.left + on});
   }
 
   // For the next return, and says how far off that is. The holder starts the schedule if it can.
-  Nanos set_for_next(Bell& bell) {
+  Nanos set_for_next(TickTimer& timer) {
     cotime_tick tick{};
     Prospect ahead = look(Punctuality::kExact, tick);
     if (ahead.result == COTIME_WAITING && ahead.aim == kNone && hold_.mine()) {
       move_on(ahead, tick);
       ahead = look(Punctuality::kExact, tick);
     }
-    bell.set(ahead.aim, Nanos{ahead.left});
+    timer.set(ahead.aim, Nanos{ahead.left});
     return Nanos{ahead.left};
   }
 
@@ -273,7 +275,7 @@ class Cycle {
   Reader& reader_;
   const Parameters parameters_;
   const std::unique_ptr<ScaleReader> scale_;  // Null on the reference.
-  std::atomic<Bell*> bell_{nullptr};          // Made when it is first asked for.
+  std::atomic<TickTimer*> timer_{nullptr};    // Made when it is first asked for.
 
   // One cache line, so that a claim fetches no other.
   alignas(64) Hold hold_;

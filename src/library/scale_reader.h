@@ -6,7 +6,7 @@
 #include "clock/reader.h"
 #include "library/course.h"
 #include "library/hold.h"
-#include "library/open_segment.h"
+#include "library/segment_cache.h"
 #include "library/translator.h"
 
 namespace cotime::clock {
@@ -18,7 +18,7 @@ class ScaleReader {
   // Take it before the reading that it is for.
   [[nodiscard]] Course course() {
     const transport::TranslationPage& page = reader_.files().translations();
-    const std::uint64_t key = OpenSegment::key_of(page);
+    const std::uint64_t key = SegmentCache::key_of(page);
     if (const Kept last = kept(); last.key == key) return last.course;
     const bool keeps = keeper_.try_take();
     const Course last = kept().course;

@@ -5,13 +5,13 @@
 #include <cerrno>
 
 #include "clock/epoch.h"
-#include "library/opening.h"
+#include "library/api.h"
 #include "library/translator.h"
 
 namespace {
 
-using cotime::clock::OpenSegment;
 using cotime::clock::Scale;
+using cotime::clock::SegmentCache;
 using cotime::clock::Translator;
 
 constexpr cotime_reading kNoReading{0, COTIME_UNBOUNDED, COTIME_UNSYNCED, 0, 0};
@@ -28,9 +28,9 @@ Translator translator_of(const cotime_clock* clock, Scale scale) {
                                          cotime_reading& result) {
   cotime_now(clock);
   const auto translate = [&] {
-    const std::uint64_t key = OpenSegment::key_of(clock->reader.files().translations());
+    const std::uint64_t key = SegmentCache::key_of(clock->reader.files().translations());
     Translator translator = translator_of(clock, scale);
-    if (translator.latest()) clock->open_segment.keep(key, translator.latest()->segment);
+    if (translator.latest()) clock->segment_cache.keep(key, translator.latest()->segment);
     return translator.from_reference(reading, result);
   };
   return cotime::platform::unless_unmendable(translate, [] { return -ENODATA; });
@@ -40,8 +40,8 @@ Translator translator_of(const cotime_clock* clock, Scale scale) {
 [[gnu::always_inline]] inline int to_scale(cotime_clock* clock, Scale scale, const cotime_reading* reading,
                                            cotime_reading* result) {
   if (clock == nullptr || reading == nullptr || result == nullptr) return -EINVAL;
-  const std::uint64_t key = OpenSegment::key_of(clock->reader.files().translations());
-  if (clock->open_segment.translate(key, scale, *reading, *result)) [[likely]]
+  const std::uint64_t key = SegmentCache::key_of(clock->reader.files().translations());
+  if (clock->segment_cache.translate(key, scale, *reading, *result)) [[likely]]
     return 0;
   return to_scale_carefully(clock, scale, *reading, *result);
 }

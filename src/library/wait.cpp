@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <cstring>
 
-#include "library/opening.h"
+#include "library/api.h"
 #include "library/sleeper.h"
 
 namespace {

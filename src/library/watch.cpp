@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "library/opening.h"
+#include "library/api.h"
 #include "library/timer.h"
 
 struct cotime_watch {

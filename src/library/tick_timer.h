@@ -10,14 +10,14 @@
 
 namespace cotime::clock {
 
-class Bell {
+class TickTimer {
  public:
   // Throws std::system_error.
-  Bell(const Reader& reader, Nanos period) : reader_(reader), period_(period) {}
+  TickTimer(const Reader& reader, Nanos period) : reader_(reader), period_(period) {}
 
   [[nodiscard]] int descriptor() const { return timer_.descriptor(); }
 
-  // Call it as a wait begins. True if the bell has rung since the last one.
+  // Call it as a wait begins. True if the timer has rung since the last one.
   [[nodiscard]] bool answer() {
     if (!hold_.try_take()) return false;
     const RawTime now = reader_.counter().now();

@@ -1,4 +1,4 @@
-#include "clock/filters.h"
+#include "clock/socket_permit.h"
 
 #include <charconv>
 #include <string_view>
@@ -38,7 +38,7 @@ const std::optional<int> filters_at_load = this_threads_status().filters;
 
 }  // namespace
 
-void SocketLeave::note_survival() noexcept {
+void SocketPermit::note_survival() noexcept {
   const ThreadStatus status = this_threads_status();
   tried_ = true;
   filters_ = status.filters;
@@ -46,11 +46,11 @@ void SocketLeave::note_survival() noexcept {
   inherited_ = status.threads == 1 || status.filters == filters_at_load;
 }
 
-bool SocketLeave::is_as_started() noexcept {
+bool SocketPermit::is_as_started() noexcept {
   return filters_at_load && this_threads_status().filters == filters_at_load;
 }
 
-bool SocketLeave::covers_this_thread() const noexcept {
+bool SocketPermit::covers_this_thread() const noexcept {
   const ThreadStatus status = this_threads_status();
   if (status.filters == 0) return true;
   // A program that had no /proc even then could never follow a new page, if this said no.

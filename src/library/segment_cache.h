@@ -11,7 +11,7 @@
 
 namespace cotime::clock {
 
-class alignas(64) OpenSegment {
+class alignas(64) SegmentCache {
  public:
   // Names the translation that is current. It needs no recovery point.
   [[nodiscard, gnu::always_inline]] static std::uint64_t key_of(const transport::TranslationPage& page) {

@@ -8,7 +8,7 @@
 
 namespace cotime::clock {
 
-class SocketLeave {
+class SocketPermit {
  public:
   // Call it once this thread has opened a socket and lived, before another thread uses the handle.
   void note_survival() noexcept;

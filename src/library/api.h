@@ -6,13 +6,13 @@
 #include <system_error>
 
 #include "clock/reader.h"
-#include "library/open_segment.h"
+#include "library/segment_cache.h"
 
 struct cotime_clock {
   explicit cotime_clock(const char* path) : reader(path) {}
 
   cotime::clock::Reader reader;
-  cotime::clock::OpenSegment open_segment;
+  cotime::clock::SegmentCache segment_cache;
 };
 
 namespace cotime::clock {
