@@ -60,8 +60,15 @@ std::string run_report(const run::Ledger& ledger, bool json) {
                     name, tally.thread, span_text(period), on_time, on_time + late + untrusted, late,
                     untrusted, off == 0 ? "" : fmt::format("; {} other sleeps were off the schedule", off));
   }
+  const std::uint64_t signals = ledger.signals;
+  if (signals != 0) {
+    text += fmt::format("cotime run: the clock was not trusted, so the program was sent signal {}, {}\n",
+                        ledger.schedule.untrusted_signal,
+                        signals == 1 ? "once" : fmt::format("{} times", signals));
+  }
   if (!json) return text + run_warnings(ledger);
-  const nlohmann::json report{{"loops", loops}, {"unfit_period_ns", ledger.unfit_period.load()}};
+  const nlohmann::json report{
+      {"loops", loops}, {"unfit_period_ns", ledger.unfit_period.load()}, {"signals", signals}};
   return report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 

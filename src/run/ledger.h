@@ -51,6 +51,7 @@ struct Ledger {
 
   alignas(64) std::atomic<std::uint64_t> loops;  // Those beyond the last tally are counted in it.
   std::atomic<std::int64_t> unfit_period;        // Of some loop that was left alone, or 0.
+  std::atomic<std::uint64_t> signals;            // For lost trust, to all processes together.
   std::array<Tally, 256> tallies;
 };
 

@@ -58,6 +58,7 @@ bool tell_of_trust(const cotime_reading& now, bool trusted) {
   const bool told_before = told.exchange(!trusted);
   if (trusted ? last == 0 || last == present : told_before) return false;
   const bool interrupts = is_handled_here(signal);
+  ++session.ledger->signals;  // First, since the signal may end the process.
   ::kill(::getpid(), signal);
   return interrupts;
 }

@@ -89,7 +89,7 @@ def test_a_relative_timer_is_moved_though_its_clock_is_the_calendar(press):
 
 def test_a_timer_that_counts_from_1970_is_left_on_the_calendar(press):
     report = run_timers(press, "count(time.CLOCK_REALTIME, True, 0)")
-    assert report == {"loops": [], "unfit_period_ns": 10 * MS}
+    assert report == {"loops": [], "unfit_period_ns": 10 * MS, "signals": 0}
 
 
 @pytest.mark.parametrize("absolute", [False, True])
@@ -133,7 +133,7 @@ def test_a_program_is_reached_through_wrappers(press, wrapper):
 def test_a_period_that_does_not_fit_is_left_alone_and_reported(press, way):
     controller = Controller(press, ["--period", "1ms"], [f"{way}:1500000"])
     controller.next_ticks(10, 1, 1_500_000)
-    assert controller.finish() == {"loops": [], "unfit_period_ns": 1_500_000}
+    assert controller.finish() == {"loops": [], "unfit_period_ns": 1_500_000, "signals": 0}
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -224,6 +224,16 @@ def test_the_signal_of_lost_trust_ends_a_sleep_as_any_other_does_in_each_process
     told = run(*under_run(press, "--period", "100ms", "--max-error", "0", "--on-untrusted", "USR1",
                           sys.executable, "-c", TOLD, action), timeout=60)
     assert told.stdout == f"{result} {result}\n"
+
+
+def test_the_report_names_the_clock_if_its_signal_ended_the_program(press):
+    def report(*options):
+        return run(*under_run(press, *options, "--period", "100ms", "--max-error", "0",
+                              "--on-untrusted", "TERM", sys.executable, "-c", TOLD, "handled"),
+                   expect=-signal.SIGTERM, timeout=60).stderr
+
+    assert "the clock was not trusted, so the program was sent signal 15, once" in report()
+    assert json.loads(report("--json").splitlines()[-1])["signals"] == 1
 
 
 @pytest.mark.parametrize("timescale, ahead_s", [("utc", 0), ("TAI", 37)])
