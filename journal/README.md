@@ -136,3 +136,4 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [The figures of release 0.4.0](release-figures.md)
 - [What the fixes since 0.4.0 cost](cost-of-the-fixes.md)
 - [Making the product smaller](size.md)
+- [Making the library smaller](size-of-the-library.md)
