@@ -9,6 +9,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <span>
+#include <string>
 
 namespace cotime::fuzz {
 
@@ -44,6 +45,18 @@ class Input : public FuzzedDataProvider {
   T mutated(T value) {
     for (int count = choice(4); count > 0; --count) scribble(value);
     return value;
+  }
+
+  // One of the samples, with a few stretches replaced. As on a command line, it has no zero byte.
+  std::string text_like(std::initializer_list<std::string> samples) {
+    std::string text = samples.begin()[choice(static_cast<int>(samples.size()))];
+    for (int count = choice(4); count > 0; --count) {
+      const auto at = ConsumeIntegralInRange<std::size_t>(0, text.size());
+      const int length = choice(5);
+      text.replace(at, length, ConsumeRandomLengthString(200));
+    }
+    std::erase(text, '\0');
+    return text;
   }
 };
 
