@@ -33,27 +33,31 @@ CORES_FOR_RUN = 6
 def build_tool(prefix, name, output):
     """Compiles against the installation alone, as a customer would."""
     compiler = ["c++", "-std=c++20", "-O2", "-pthread", f"-I{prefix}/include"]
-    library = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lcotime"]
+    library = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lcotime"] * (name != "unchanged")
     subprocess.run([*compiler, HERE / f"{name}.cpp", "-o", output, *library], check=True)
 
 
 def build_tools(options):
     """Those that the folder lacks."""
     options.tools.mkdir(exist_ok=True)
-    for name in ("recorder", "inspector"):
+    for name in ("recorder", "inspector", "unchanged"):
         if not (output := options.tools / f"audit-{name}").exists():
             build_tool(options.prefix, name, output)
 
 
 def recorder_command(options):
-    rest = [str(options.reads_per_s), str(options.calls_per_s)]
-    return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rest]
+    usual = [options.reads_per_s, options.calls_per_s]
+    script = ["/usr/bin/python3", "-BS", HERE / "scripted.py", options.prefix]
+    script.append(options.tools / "audit-unchanged")
+    kinds = {"usual": usual, "all": [*usual, "all", *script], "light": [usual[0] / 4, usual[1] / 5, "light"]}
+    recorder, tool = options.tools / "audit-recorder", options.prefix / "bin/cotime"
+    return lambda home, applications="usual": [recorder, home, tool, *kinds[applications]]
 
 
 def with_capture(recorder):
     """A capture ends with its agent, so another is started."""
     loop = 'for ((n = 0; ; n++)); do "$3" capture "$2/$$-$n.pcap" --seconds 600; sleep 0.05; done & exec "$@"'
-    return lambda home: ["bash", "-c", loop, "bash", *recorder(home)]
+    return lambda *guest: ["bash", "-c", loop, "bash", *recorder(*guest)]
 
 
 def serving_metrics(prefix, address, folder):
@@ -98,12 +102,13 @@ def run_by_hand(options, file, seed, random_faults, folder):
     events += draws.rollouts(scenario["seconds"]) if mixed else []
     if random_faults:
         shifts_s = draws.SHIFTS_S if is_root and not mixed else [0]
-        kinds = draws.menu(options.may_fill, is_root, mixed)
+        kinds = draws.ordinary() if scenario.get("ordinary") else draws.menu(options.may_fill, is_root, mixed)
         events += draws.random_faults(*size, kinds, shifts_s, scenario.get("faults_every_s", 4))
     mounts = any(event["kind"] == "remount" or event.get("fault") == "hung" for event in events)
+    packaged = scenario.get("packaged")
     needs = {
         "--may-fill": not options.may_fill and any(event["kind"] == "full" for event in events),
-        "root": not is_root and (mounts or any(event.get("shift_s") for event in events)),
+        "root": not is_root and (mounts or packaged or any(event.get("shift_s") for event in events)),
         "--older": mixed and not options.older,
     }
     if any(needs.values()):

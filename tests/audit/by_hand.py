@@ -10,8 +10,12 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
 
 import files
+import services
 from programs import UNPRIVILEGED, Program, Session, follow, now_ns, restart
 from timeline import LOSSES, selects
 
@@ -55,7 +59,8 @@ class Machine:
             agent = [*UNPRIVILEGED, "cotime-guest", *words]
             self.setups.append((len(agent), setup))
             self.agents.append(Program(session, agent + agent_flags(setup), mine, home / "agent.log", guest))
-            application = ["env", f"COTIME_CLOCK={clock}", *recorder(home)]
+            application = ["env", f"COTIME_CLOCK={clock}"]
+            application += recorder(home, setup.get("applications", "usual"))
             self.applications.append(Program(session, application, mine, home / "recorder.log"))
             if placement == "full":
                 loop = ["timeout", scenario["seconds"] + 600, "sh", "-c", "while :; do :; done"]
@@ -67,7 +72,48 @@ class Machine:
         self.disks, self.hung, self.alarms = files.HungDisks(), [], 0
         self.log = {**scenario, "group": [{"oscillator": "shared"}, *groups], "start_ns": now_ns()}
         self.log |= {"event": [], "crashes": [], "refusals": [], "strays": {}}
-        self.log |= {"alive": 0, "looks_at_cores": 0}
+        self.log |= {"alive": 0, "looks_at_cores": 0, "walls": [self.pair_clocks()]}
+        self.services = {}
+        if scenario.get("packaged"):
+            self.package()
+
+    def package(self):
+        """What the units give: a supervisor, the watchdogs, the daemon's weight, and a time daemon to ask."""
+        self.services = {"host": services.Supervisor(), "agents": services.Supervisor()}
+        self.services["chronyd"] = services.Chronyd()
+        self.host.command += ["--time-source", self.services["chronyd"].setting]
+        self.host.environment = [self.services["host"].variable, "WATCHDOG_USEC=1000000"]
+        for agent in self.agents:
+            agent.environment = [self.services["agents"].variable, "COTIME_WATCHDOG=1"]
+        for program in (self.host, *self.agents):
+            program.alone = True
+        Path(f"/proc/{self.host.session.shell.pid}/autogroup").write_text("-20")
+
+    def pair_clocks(self):
+        """The run's time and the system clock's."""
+        tries = [(self.now(), time.time_ns(), self.now()) for _ in range(5)]
+        return min(tries, key=lambda each: each[2] - each[0])[:2]
+
+    def ask_audit(self, side, guest):
+        since, until = (datetime.fromtimestamp(ns / 1e9, UTC).isoformat() for _, ns in self.log["walls"])
+        command = [self.releases["new"] / "bin/cotime", "audit", "--json", "--since", since, "--until", until]
+        where = {"host": [str(guest), "--regions", self.places.regions]}
+        command += where.get(side, ["--clock", self.places.file("page", guest)])
+        asked = subprocess.run(command, capture_output=True, text=True, check=False)
+        answer = {**json.loads(asked.stdout or "{}"), "code": asked.returncode, "said": asked.stderr}
+        (self.places.records / f"guest-{guest}/audit-{side}.json").write_text(json.dumps(answer))
+
+    def debrief(self):
+        """What the programs say of the run afterwards, and what their supervisor saw."""
+        self.log["walls"][1:] = [self.pair_clocks()]
+        questions = [(side, guest) for side in ("host", "guest") for guest in range(len(self.agents))]
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(self.ask_audit, *zip(*questions)))
+        heard = self.services["host"].heard
+        signs = sorted(heard["READY=1"] + heard["WATCHDOG=1"])
+        self.log["signs_of_life"] = [(ns - self.log["start_ns"]) / 1e9 for ns in signs]
+        outlived = [program for program in self.programs if program.sweep()]
+        self.log["crashes"] += [(self.now(), f"{each.log}: a helper outlived it") for each in outlived]
 
     def install(self, programs, release):
         for program in programs:
@@ -96,13 +142,16 @@ class Machine:
         shift_s, marked = event.get("shift_s"), guests * event.get("tools", 1)
         tool = ["unshare", "--time", f"--monotonic={shift_s}", f"--boottime={shift_s}"] if shift_s else []
         tool.append(self.host.command[len(UNPRIVILEGED)].with_name("cotime"))
-        marks = [[*tool, "mark", str(guest), "--regions", self.places.regions] for guest in marked]
+        # Each call looks through every process of the machine, so hundreds would take minutes.
+        calls = [("--all", guests)] if event.get("all") else [(str(guest), [guest]) for guest in marked]
+        marks = [[*tool, "mark", name, "--regions", self.places.regions] for name, _ in calls]
         with open(self.places.records / "marks.log", "a") as log:
             marking = [subprocess.Popen(mark, stdout=log, stderr=log) for mark in marks]
         undated = [guest for guest in guests if event.get("vmclock") and self.setups[guest][1].get("vmclock")]
         for guest in undated:
             files.raise_vmclock(self.places.file("vmclock", guest))
-        return sorted({*undated, *(guest for guest, process in zip(marked, marking) if process.wait() == 0)})
+        acknowledged = [who for (_, who), process in zip(calls, marking) if process.wait() == 0]
+        return sorted(set(undated).union(*acknowledged))
 
     def alarm(self, event, change):
         """The daemon's sleep hook, with no suspend. Settings of its own keep it from any other daemon."""
@@ -220,7 +269,7 @@ class Machine:
     def wait_until(self, moment):
         """Meanwhile notes crashes, and what is done to the whole machine from outside."""
         while (before := self.now()) < moment:
-            time.sleep(min(moment - before, 0.1))
+            time.sleep(min(moment - before, max(0.1, len(self.programs) / 1000)))
             for program in self.programs:
                 self.supervise(program)
             for what in self.full:
@@ -253,7 +302,8 @@ class Machine:
             self.wipe_memory(guest)
             files.make_vmclock(self.places.file("vmclock", guest))
         self.places.regions.parent.mkdir()
-        follow(self.programs + self.loops)
+        follow(self.programs)
+        follow(self.loops)
         self.log["event"].append({**outage, "until": self.now()})
         self.wall = (self.now(), time.time() - self.now())
         self.write_log()
@@ -261,9 +311,10 @@ class Machine:
     def run(self, events):
         ended = threading.Event()
         try:
+            carries_on = (self.places.records / "faults.json").exists()
             self.boot(events)
             threading.Thread(target=self.note_freezes, args=[ended]).start()
-            events = [dict(event) for event in events if event["at"] > self.now()]
+            events = [dict(event) for event in events if event["at"] > self.now() or not carries_on]
             edges = [(event["at"], 1, event) for event in events]
             edges += [(event["until"], -1, event) for event in events]
             edges += [(event["at"] - event["stale_s"], 0, event) for event in events if "stale_s" in event]
@@ -273,16 +324,21 @@ class Machine:
                     self.deal(event, change)
                 else:
                     self.take_copies(event)
-            self.wait_until(self.scenario["seconds"])
+            if self.services:  # On the largest host, the last fault may have landed late.
+                self.log["seconds"] = max(self.log["seconds"], self.now() + 4)
+            self.wait_until(self.log["seconds"])
+            if self.services:
+                self.debrief()
             self.write_log()
         finally:
             ended.set()
             self.disks.keep(set())
             for programs in (self.loops + self.applications, [*self.agents, self.host]):
                 for program in programs:
-                    program.off += 1
+                    program.off, program.alone = program.off + 1, False
+                    program.sweep()
                 follow(programs)
-            for session in self.sessions:
-                session.close()
+            for each in (*self.sessions, *self.services.values()):
+                each.close()
             files.delete(self.places.memory)
             files.delete(self.places.filler("disks"))

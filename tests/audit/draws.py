@@ -38,6 +38,12 @@ def menu(may_fill, is_root, mixed):
     return 2 * SIGNALS + WIPES + LOSSES + UPSETS + FILLS * may_fill + (REMOUNTS + 3 * HUNG_DISKS) * is_root
 
 
+def ordinary():
+    """What any plant meets: programs that are killed, paused or hung, and disks that fail."""
+    old = [{**kind, "stale_s": None} for kind in STALE if kind["kind"] == "disk"]
+    return 2 * SIGNALS + WIPES + old + HUNG_DISKS
+
+
 def slow(kind):
     return kind["kind"] == "full" or kind.get("fault") == "hung"
 

@@ -15,6 +15,8 @@
 //   leap NS                                   the largest advance that no slew explains
 //   bounded COUNT                             readings that had a bound
 //   rebounded FIRST                           the first reading that had a bound in a later epoch, for each
+//   locked AT                                 a loop under `cotime run` has repeated its period
+//   signalled LAST_BEFORE FIRST_AFTER         it was told that the clock is not trusted
 //
 // Given two times as well, it lists the records between them instead.
 #include <cotime.h>
@@ -28,35 +30,10 @@
 #include <utility>
 #include <vector>
 
-#include "records.h"
+#include "schedules.h"
 
 namespace audit {
 namespace {
-
-using Ns = std::int64_t;
-
-constexpr Ns kSilence = 500'000'000;
-
-struct Reading {
-  Reading() = default;
-  explicit Reading(const Record& record)
-      : before(record[kBefore]),
-        after(before + record[kWidth]),
-        time(before + record[kOffset]),
-        error(record[kError]),
-        status(record[kStatus]),
-        disruptions(record[kDisruptions]),
-        epoch(record[kEpoch]) {}
-
-  // The least error that it can have had, signed.
-  [[nodiscard]] Ns off() const { return time - std::clamp(time, before, after); }
-  [[nodiscard]] bool set() const { return status != COTIME_UNSYNCED; }
-  [[nodiscard]] bool synced() const { return status == COTIME_SYNCED; }
-  [[nodiscard]] bool bounded() const { return set() && error != COTIME_UNBOUNDED; }
-
-  Ns before = 0, after = 0, time = 0, error = 0;
-  std::int64_t status = 0, disruptions = 0, epoch = 0;
-};
 
 bool is_private(const Reading& reading) { return static_cast<std::uint64_t>(reading.epoch) >> 48U == 0xFFFF; }
 
@@ -66,47 +43,11 @@ struct Stride {
   Ns error_before = 0;
 };
 
-// Counts one promise's checks, and joins breaches that come close together.
-class Tally {
- public:
-  explicit Tally(const char* name) : name_(name) {}
-  Tally(const Tally&) = delete;
-  Tally& operator=(const Tally&) = delete;
-  ~Tally() {
-    print_breach();
-    std::cout << "checked " << name_ << ' ' << checked_ << '\n';
-  }
-
-  // An excess above 0 is a breach.
-  void check(Ns at, Ns excess) {
-    ++checked_;
-    if (excess <= 0) return;
-    if (std::abs(at - until_) > 100'000'000) print_breach();
-    if (count_++ == 0) from_ = at;
-    until_ = at;
-    worst_ = std::max(worst_, excess);
-  }
-
- private:
-  void print_breach() {
-    if (count_ > 0)
-      std::cout << "breach " << name_ << ' ' << from_ << ' ' << until_ << ' ' << count_ << ' ' << worst_
-                << '\n';
-    count_ = worst_ = 0;
-  }
-
-  const char* name_;
-  std::int64_t checked_ = 0, count_ = 0;
-  Ns from_ = 0, until_ = 0, worst_ = 0;
-};
-
 class Inspector {
  public:
   void take(const Record& record) {
     const Reading reading(record);
-    const Ns dishonesty = reading.bounded() ? std::abs(reading.off()) - reading.error : 0;
-    const Ns over_1us = reading.synced() ? reading.error - 1000 : 0;
-    const Ns wrong = std::max(dishonesty, over_1us);
+    const Ns wrong = reading.wrong_by();
     switch (record[kKind]) {
       case kUtc:
       case kLateUtc:
@@ -121,13 +62,23 @@ class Inspector {
         return watch_.check(reading.after, record[kResult] == 1 ? record[kDeadline] - ring_within_ : 1);
       case kOpened:
         opened_ = true;
+        return event_loop_.take_opening();
+      case kBridged:
+        if (reading.bounded() || reading.synced()) bridge_.check(record[kPreviousAt], wrong);
         return;
+      case kCycleNow:
+        return event_loop_.take_look(record);
+      case kPolledTick:
+        return event_loop_.take_tick(record);
+      case kWaking:
+        return unchanged_.take(record);
       default:
         take_reading(record, reading, wrong);
     }
   }
 
   void finish() const {
+    unchanged_.finish();
     if (gap_first_ != 0) print_gap(0);
     print_stand();
     print_undisturbed();
@@ -255,7 +206,7 @@ class Inspector {
     if (!woke.set() || woke.error > wait[kMaxError]) return wait[kResult] == COTIME_UNTRUSTED;
     // A disruption may fall between the reading before the call and the call itself. The wait then starts
     // unbounded, so it is UNTRUSTED all the same, unless the thread was held up there until the recovery.
-    const bool held_up = woke.before - last_.after > 1'000'000;
+    const bool held_up = woke.before - last_.before > 1'000'000;
     if (disrupted(woke) && (!held_up || wait[kResult] == COTIME_UNTRUSTED))
       return wait[kResult] == COTIME_UNTRUSTED;
     if (!woke.bounded() && wait[kResult] == COTIME_UNTRUSTED) return true;  // It may stand at a marker.
@@ -423,6 +374,9 @@ class Inspector {
   Ns own_time_ = 0;  // The last that the handle in use gave.
   Tally quiet_{"no_system_call"}, tick_held_{"tick_held"}, tick_result_{"tick_result"};
   Tally tick_early_{"tick_early"}, tick_order_{"tick_order"}, tick_missed_{"tick_missed"};
+  Tally bridge_{"bridge"};
+  EventLoopInspector event_loop_;
+  UnchangedInspector unchanged_;
   std::set<std::int64_t> left_epochs_;
   std::int64_t parted_from_ = 0;  // The last epoch that it left, but for private ones.
   std::size_t left_before_bound_ = 0;

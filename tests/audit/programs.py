@@ -26,8 +26,8 @@ class Session:
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
         self.shell = subprocess.Popen(["bash", "--norc"], start_new_session=True, **pipes)
 
-    def launch(self, command, log):
-        line = f"{shlex.join(map(str, command))} </dev/null >>{shlex.quote(str(log))} 2>&1"
+    def launch(self, command, log, environment):
+        line = f"{shlex.join(map(str, [*environment, *command]))} </dev/null >>{shlex.quote(str(log))} 2>&1"
         self.shell.stdin.write(f"(set -m; {line} & echo -n $!); echo\n")
 
     def launched(self):
@@ -44,20 +44,43 @@ class Program:
         self.session, self.command, self.log, self.guest = session, command, log, guest
         self.pid, self.off, self.stopped = None, 0, 0
         self.cores, self.launched_ns = set(cores), None
+        self.environment = []
+        self.alone = False  # As with KillMode=process, its helpers are left to end by themselves.
+        self.left = []  # The groups that they were in.
 
     def send(self, number):
         with suppress(ProcessLookupError):
-            os.killpg(self.pid, number)
+            (os.kill if self.alone and self.off else os.killpg)(self.pid, number)
 
     def exit_code(self):
         ended = os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         return ended and (ended.si_status if ended.si_code == os.CLD_EXITED else -ended.si_status)
 
+    def is_wrapper(self):
+        with open(f"/proc/{self.pid}/comm") as name:
+            return not name.read().startswith("cotime")
+
     def reap(self):
         with suppress(ChildProcessError):
             while True:
-                os.waitpid(-self.pid, 0)
+                os.waitpid(self.pid if self.alone else -self.pid, 0)
+        if self.alone:
+            self.left.append(self.pid)
+            with suppress(ProcessLookupError):
+                os.killpg(self.pid, signal.SIGCONT)
         self.pid = None
+
+    def sweep(self):
+        """Ends the helpers of its earlier launches, and says whether any was still alive."""
+        alive = False
+        while self.left:
+            group = self.left.pop()
+            with suppress(ChildProcessError):
+                while os.waitpid(-group, os.WNOHANG)[0]:
+                    pass
+                alive = True
+                os.killpg(group, signal.SIGKILL)
+        return alive
 
     def strays(self):
         """Whether a thread may run on a core that the program was not given. The first is taskset's too."""
@@ -79,9 +102,12 @@ def follow(programs, ending=signal.SIGKILL):
     for program in due:
         program.launched_ns = now_ns()
         cores = ",".join(map(str, program.cores))
-        program.session.launch(["taskset", "-c", cores, *program.command], program.log)
+        program.session.launch(["taskset", "-c", cores, *program.command], program.log, program.environment)
     for program in due:
         program.pid = program.session.launched()
+    for program in due:  # Among 64 guests to a core, the wrappers alone can take seconds.
+        while program.alone and program.is_wrapper() and program.exit_code() is None:
+            time.sleep(0.002)
 
 
 def restart(programs, ending=signal.SIGKILL):

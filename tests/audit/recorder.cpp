@@ -1,14 +1,16 @@
 // One guest's applications: processes, most of them confined, that use the clock in every way.
 //
-//   audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S
+//   audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S [light | all COMMAND...]
 //
-// FOLDER's name ends in a dash and the guest's number.
+// FOLDER's name ends in a dash and the guest's number. `light` is only a member and an observer. `all` adds a
+// bridge, an event loop and COMMAND, which is given the start of this boot's file names.
 #include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <functional>
 
 #include "application.h"
+#include "converters.h"
 #include "cycles.h"
 
 namespace audit {
@@ -44,7 +46,30 @@ class Guest {
     highest_ = static_cast<HighWater*>(shared);
   }
 
-  void start_all(cotime_clock* clock) {
+  void start_light(cotime_clock* clock) {
+    note(true, "light");
+    process([&] {
+      const int records = file("nobody-a");
+      note(become_nobody(), "unprivileged");
+      Application(open_clock(), *highest_, records).read(each_);
+    });
+    std::thread([=, this] { application(clock, "first").read(each_); }).detach();
+  }
+
+  void start_more(cotime_clock* clock, std::vector<char*> command) {
+    note(true, "scripted");
+    process([&] {
+      command.insert(command.end(), {boot_.data(), nullptr});
+      ::execv(command[0], command.data());
+      fail(command[0]);
+    });
+    process([&] {
+      const std::jthread bridges([&] { cross_bridges(clock, Tape(file("bridge"))); });
+      poll_cycles(clock, Tape(file("event-loop")));
+    });
+  }
+
+  void start_usual(cotime_clock* clock) {
     process([&] { application(clock, "starved").read(each_, Habit::kStarves); });
     process([&] { pair("nobody", Habit::kPlain); });
     process([&] { pair("sandboxed", Habit::kReopens); });
@@ -145,15 +170,19 @@ class Guest {
 int main(int argc, char** argv) {
   using audit::Guest;
   const std::vector<std::string> arguments(argv, argv + argc);
-  if (arguments.size() != 5) {
-    static_cast<void>(
-        std::fputs("usage: audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S\n", stderr));
+  const bool light = argc == 6 && arguments[5] == "light";
+  const bool all = argc > 6 && arguments[5] == "all";
+  if (argc != 5 && !light && !all) {
+    static_cast<void>(std::fputs(
+        "usage: audit-recorder FOLDER COTIME_TOOL READS_PER_S CALLS_PER_S [light | all COMMAND...]\n",
+        stderr));
     return 2;
   }
   Guest guest(arguments[1], std::stod(arguments[3]));
   cotime_clock* clock = audit::open_clock();
   Guest::process(
       [&] { audit::call_calibration(arguments[1] + "/calibration", arguments[2], std::stod(arguments[4])); });
-  guest.start_all(clock);
+  if (all) guest.start_more(clock, {argv + 6, argv + argc});
+  light ? guest.start_light(clock) : guest.start_usual(clock);
   guest.watch_children();
 }

@@ -54,6 +54,11 @@ enum Kind : std::uint8_t {
   kTimer,    // After a kWatch: kDeadline is how far ahead the timer was set, and kResult what poll gave.
   kOpened,   // From here on, another handle.
   kTick,     // From cotime_cycle_wait, and described as a wait too.
+  // The next three are against the clock that they are on. kPreviousAt says when they were taken.
+  kBridged,     // From or to a clock of the kernel's.
+  kCycleNow,    // kDeadline is the answer of cotime_cycle_trusted_until, just before.
+  kPolledTick,  // Has no reading. kHolders is 1 if the descriptor never became readable.
+  kWaking,      // Of a loop under `cotime run`, by its own clock. kResult counts its signals.
 };
 
 using Record = std::array<std::int64_t, kFieldCount>;

@@ -14,14 +14,10 @@ import pytest
 import audit
 import programs
 import verdict
+from records import FIELDS, FROM_UTC, LATE_UTC, NOW, PROMISE, STAMP, TIMER, UTC, WAIT, WATCH, encoded
 from stolen_time import StolenTime, require_quiet_machine
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
-FIELDS = "before width offset error floor kind status disruptions epoch".split()
-FIELDS += "deadline tolerance max_error result earlier_floor system_calls".split()
-FIELDS += "period phase missed holders previous previous_disruptions previous_epoch previous_at".split()
-FIELDS += ["synced_floor"]
-NOW, WAIT, STAMP, UTC, LATE_UTC, FROM_UTC, PROMISE, WATCH, TIMER, OPENED, TICK = range(11)
 HOLDOVER, SYNCED = 1, 2
 UNBOUNDED = 2**63 - 1
 # A frozen core is an outage that the scenario does not know of. Only these promises feel one.
@@ -130,17 +126,8 @@ def read_records(file):
 
 
 def write_records(file, records):
-    last, data = dict.fromkeys(FIELDS, 0), bytearray()
-    for record in records:
-        steps = [(record[field] - last[field] + 2**63) % 2**64 - 2**63 for field in FIELDS]
-        mask = sum(1 << bit for bit, step in enumerate(steps) if step)
-        for value in [mask, *(step << 1 ^ step >> 63 for step in steps if step)]:
-            while value >= 0x80:
-                data.append(value & 0x7F | 0x80)
-                value >>= 7
-            data.append(value)
-        last = record
-    file.write_bytes(data)
+    records = list(records)
+    file.write_bytes(b"".join(map(encoded, [{}, *records], records)))
 
 
 def time_of(record):

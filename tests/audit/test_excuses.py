@@ -5,7 +5,8 @@ import json
 import pytest
 
 import verdict
-from test_audit import FIELDS, HOLDOVER, NOW, OPENED, PREFIX, SYNCED, TICK, UNBOUNDED, WAIT, write_records
+from records import FIELDS, NOW, OPENED, TICK, WAIT
+from test_audit import HOLDOVER, PREFIX, SYNCED, UNBOUNDED, write_records
 
 START_NS = 10**12
 MS = 10**6
@@ -57,6 +58,7 @@ def below_another_thread(second):
 
 NEW_REGION = [event("delete", 5, what="region"), event("pause", 5.1, 5.5, marked=[0])]
 LOST_PAGE = [event("kill", 4, 5.5, process="agent"), event("delete", 5, what="page")]
+EVERY_FILE = [event("delete", 5, what="page_folder"), event("delete", 5, what="region")]
 
 
 @pytest.mark.parametrize("events", [NEW_REGION, LOST_PAGE])
@@ -84,12 +86,17 @@ def test_only_a_lost_file_begins_an_epoch(judge, events, at, caught):
     assert ("epoch_stays" in judge(events, {"first": [reading(at), reading(at + 0.1, epoch=8)]})) == caught
 
 
-@pytest.mark.parametrize("events, caught", [(NEW_REGION, True), (LOST_PAGE, False)])
+@pytest.mark.parametrize("events, caught", [
+    (NEW_REGION, True), (EVERY_FILE, True), (LOST_PAGE, True),
+    (LOST_PAGE + EVERY_FILE[:1], True), (LOST_PAGE + EVERY_FILE[1:], True), (LOST_PAGE + EVERY_FILE, False),
+    ([*LOST_PAGE, EVERY_FILE[0], event("pause", 4.2, 4.4, jump_ns=MS)], False),
+    ([*LOST_PAGE, event("truncate", 5, what="ceiling")], False),
+])
 @pytest.mark.parametrize("records", [
     [unbounded(5.6, 2 * MS), opening(5.6005), unbounded(5.601, epoch=8)],
     [reading(5.6, epoch=8, earlier_floor=reading(5.601)["before"])],
 ])
-def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caught):
+def test_a_new_epoch_keeps_order_if_the_agent_lived_or_a_file_is_left(judge, events, records, caught):
     broken = judge(events, {"first": records})
     assert "never_backwards" not in broken and ("order_across_epochs" in broken) == caught
 
@@ -115,7 +122,8 @@ def test_only_a_handle_that_is_left_on_lost_files_looks_on_after_the_outage(judg
 def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):
     records = [reading(5.6), reading(5.7, epoch=8)]
     records += [unbounded(30.1, 2 * MS, epoch=8), opening(30.1005), unbounded(30.101, epoch=9)]
-    assert "order_across_epochs" in judge([*LOST_PAGE, event("delete", 30, what="page")], {"first": records})
+    events = [*LOST_PAGE, *EVERY_FILE, event("delete", 30, what="page")]
+    assert "order_across_epochs" in judge(events, {"first": records})
 
 
 @pytest.mark.parametrize("events, epoch, caught", [
@@ -254,7 +262,7 @@ def test_a_wait_may_miss_only_a_disruption_that_was_over_before_the_call(judge, 
 
 @pytest.mark.parametrize("back_at, caught", [(3.9, True), (4.1, False)])
 def test_an_agent_that_is_still_starting_has_not_lived_through_a_loss(judge, back_at, caught):
-    events = [event("kill", 3, back_at, process="agent"), event("delete", 5, what="region")]
+    events = [event("kill", 3, back_at, process="agent"), *EVERY_FILE]
     records = [unbounded(5.6, 2 * MS), opening(5.6005), unbounded(5.601, epoch=8)]
     assert ("order_across_epochs" in judge(events, {"first": records})) == caught
 

@@ -210,6 +210,23 @@ class Timeline:
         mine = (event for event in self.all_events if selects(event, self.guest))
         return [event for event in mine if event["kind"] == "truncate" and event["what"] == file]
 
+    def without_witness(self):
+        """The losses with no agent that may leave no file which has seen the latest time read. That takes a
+        cut, or the ceiling with both page and region, or the ceiling after a jump."""
+        mine = [event for event in self.all_events if selects(event, self.guest)]
+        parts = {"page_folder": {"page", "ceiling"}, "regions": {"region"}}
+        result = []
+        for spell in merged(self.orphaned):
+            losses = [e for e in mine if e["kind"] in LOSSES and spell.touches(e["at"], e["until"])]
+            lost = set().union(*(parts.get(event["what"], {event["what"]}) for event in losses))
+            lost |= {"region" for span in self._recreated() if spell.touches(span.at, span.until)}
+            cut = any(event["kind"] == "truncate" and event["what"] != "ring" for event in losses)
+            jumps = [event for event in mine if event.get("jump_ns") or event.get("counter") == "frozen"]
+            jumped = any(spell.touches(jump["at"], self.after_free(jump["until"], 3)) for jump in jumps)
+            if cut or "ceiling" in lost and (jumped or lost >= {"page", "region"}):
+                result.append(spell)
+        return result
+
     def fresh_starts(self):
         """An agent that finds no page, no region and no state folder cannot tell that from a boot."""
         traces = [self._losses("page", "page_folder"), self._losses("region", "regions")]

@@ -6,6 +6,7 @@ import subprocess
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
+import commands
 import herd
 from timeline import SLACK, Span, Timeline, merged, occurrences, outside
 
@@ -41,10 +42,13 @@ class Hearing:
         self.known = Counter()  # Breaches that are open bugs, by their names in journal/bugs.
         self.not_judged = Counter()
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
-        self.readers = list(READERS)
+        self.gaps_by = defaultdict(list)  # By thread, with none left out.
+        self.out_of_phase, self.signals, self.lockings = [], [], []  # Of the loop under `cotime run`.
+        self.readers = ["first", "nobody-a"] if "light" in self.lines("confined") else list(READERS)
+        self.readers += ["python", "run"] * ("scripted" in self.lines("confined"))
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
         self.markers = [event for event in self.timeline.markers() if event.get("marker", True)]
-        self.by_hand = "alive" in scenario
+        self.by_hand, self.waits_for_launches = "alive" in scenario, scenario.get("packaged")
         self.leavings = defaultdict(list)  # By thread: the last SYNCED reading, and the gap after it.
         self.largest = Counter()
         self.steering_limit = scenario.get("steering_limit_ppm")
@@ -76,6 +80,7 @@ class Hearing:
         self.judge_disruptions()
         self.judge_alarms()
         self.judge_calibration()
+        commands.judge(self, scenario)
         self.rounds = herd.rounds_in(self.folder)
         if self.rounds:
             count, at = herd.busiest(self.rounds, 10**8)
@@ -119,6 +124,10 @@ class Hearing:
             self.take_overlooked(*map(self.time, words))
         elif fact == "undisturbed":
             self.take_undisturbed(*map(self.time, words))
+        elif fact == "signalled":
+            self.signals.append(Span(*map(self.time, words)))
+        elif fact == "locked":
+            self.lockings.append(Span(self.time(words[0]), self.time(words[0])))
         elif fact == "stood":
             self.take_stand(*map(self.time, words))
         elif fact == "rebounded" and self.thread == "sealed":
@@ -145,6 +154,7 @@ class Hearing:
         return any(span.touches(at - SLACK, at) for span in losses)
 
     def take_gap(self, last_synced, first, last, was_synced):
+        self.gaps_by[self.thread].append(Span(first, last))
         lost = any(span.touches(first - SLACK, last) for span in self.timeline.lost_files)
         if self.thread == "starved" and lost:  # It cannot open the new page until its starving ends.
             into = (self.start_ns / 1e9 + last) % STARVING_PERIOD
@@ -196,7 +206,7 @@ class Hearing:
 
     def take_breach(self, promise, at, until, count, worst_ns):
         timeline = self.timeline
-        if promise in ("utc", "from_utc"):
+        if promise in ("utc", "from_utc") or self.thread == "event-loop":
             if any(s.at <= at and until <= s.until + WALL_STEP_NOTICED for s in self.unseen_steps()):
                 return
         if promise == "no_leap_ahead":
@@ -230,6 +240,8 @@ class Hearing:
         what = f"{self.thread}: {count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
         if promise == "own_order":
             self.check("never_backwards", False, at, what)
+        elif promise == "run_phase":
+            self.out_of_phase.append(Span(at, until, what))
         elif promise in ("order_across_epochs", "order_on_parting"):
             self.crossings.append((at, what, promise))
         else:
@@ -277,13 +289,13 @@ class Hearing:
             said = "a new epoch, though nothing was lost"
             causes = timeline.lost_files + timeline.new_timescales
             self.check("epoch_stays", follows(birth, causes), birth.until, said)
-        # Only the other handle knew what it had read, if no agent lived through the loss. A cut may also
+        # Only the other handle knew what it had read, if no file that saw it is left. A cut may also
         # erase it before this handle has looked, and that one then says so by a private epoch.
         cuts = timeline.cuts("page") + timeline.cuts("region")
         for at, what, promise in self.crossings:
             earlier = (birth for birth in births if birth.until <= at)
             birth = max(earlier, key=lambda birth: birth.until, default=Span(at, at))
-            if follows(birth, timeline.orphaned + cuts * (promise == "order_on_parting")):
+            if follows(birth, timeline.without_witness() + cuts * (promise == "order_on_parting")):
                 self.known["handles-disagree-after-a-loss"] += 1
             else:
                 self.check("order_across_epochs", False, at, what)
@@ -291,6 +303,8 @@ class Hearing:
     def judge_recovery(self):
         """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
         silences = [span for name in self.readers for span in outside(self.seen_by[name], self.timeline.end)]
+        if "light" in self.lines("confined"):  # Among 64 guests to a core, a reader may wait so long for it.
+            silences = [span for span in silences if span.until - span.at > 1]
         gaps = merged(self.gaps + silences)
         waits = [span for span in self.timeline.hindrances if span.what == "forward jump"]
         for gap in merged(self.gaps):
@@ -429,6 +443,9 @@ class Hearing:
             late = any(kill.at <= at <= kill.at + SLACK for kill in kills)
             life = next((life for life in lives if life.at < at and until < life.until and not late), None)
             earlier = [each for each in acknowledged if life and each[0].until < life.at]
+            if self.waits_for_launches and earlier:  # A new agent may save before the last is launched.
+                killed = max(kill.at for kill in kills if kill.at <= life.at)
+                earlier = [each for each in earlier if each[0].at < killed]
             # A new agent's first save has a higher version whatever it found, so only this may show a loss.
             if earlier and code == 0 and not both_harmed(earlier[-1][0].at, until):
                 used = record["started_from"] >= earlier[-1][1]
@@ -486,6 +503,8 @@ def judge(inspector, folder):
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         guests = list(pool.map(lambda n: Hearing(inspector, folder, scenario, n), range(scenario["guests"])))
     judge_spread(guests, polls=scenario.get("host_mode") == "poll")
+    if "signs_of_life" in scenario:
+        commands.judge_signs_of_life(guests[0], scenario["signs_of_life"])
     figures = [guest.figures() for guest in guests]
     breaches = [breach for guest in guests for breach in guest.breaches] + [
         {"promise": "no_crash", "guest": None, "at": at, "what": what}
