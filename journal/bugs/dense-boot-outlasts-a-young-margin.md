@@ -1,15 +1,14 @@
-# In a boot of 128 guests to a core, one that is early can drop out
+# In a boot of 128 guests to a core, one that was early could drop out
 
-**Found by** the benchmark of the goals. **Open.**
+**Found by** the benchmark of the goals.
 
-**How it shows.** 1,024 guests boot at once. With shared oscillators on 4 cores, four dropped out in one run of three, and the worst was out for 1.14 s. In that run the VM lost much time to its own host. With own oscillators on 8 cores, one did in one run of three, for 0.68 s.
+**How it showed.** 1,024 guests booted at once. With shared oscillators on 4 cores, four dropped out in one run of three, and the worst was out for 1.14 s. With own oscillators on 8 cores, one did in one run of three, for 0.68 s.
 No reading was wrong, and no guest dropped out once the boot was over.
 
-**Cause.** [A trace on 8 cores](../lingering.md#dropouts-in-a-boot-of-768) showed agents that waited up to 770 ms for a core just after entering SYNCED. These two runs were not traced, and we take them to be the same.
+**Cause.** An agent made its event log and saved its calibration just as it entered SYNCED. The scheduler charged its rounds for that work, and kept them from a core for up to 1.7 s.
+And the longer margin that a new agent in a dense crowd waited for was asked only in its first 400 ms.
 
-**Fixed in part.** A new agent in a dense crowd waits for a margin of up to 1 s, but only in its first 400 ms. With shared oscillators on 8 cores, eight boots have since had no dropout.
-On 4 cores the waits can be longer than that margin. An own oscillator, or a slow path, may not reach it in time.
+**Fixed.** That disk work now waits until the crowd has had the time to boot, and the longer margin is asked for as long, up to 2 s. [The trace and the trials](../dense-boot.md) also say what is left: a host that is slow enough can outlast any margin.
 
-**What is left to try.** A longer wait to enter would push such a boot still further past 3 s. A cheaper start of the agent would shorten both.
-
-**Test.** `AgentMachine.SoDoesOneWhoseMarginGrowsSlowly`, in tests/rounds/agent_machine_test.cpp, is expected to fail. It holds the margin against the traced wait, since a live boot shows the bug only by chance.
+**Tests.** `LogInACrowd.*`, in tests/guest/event_log_test.cpp; `ItDoesNotSaveByItselfWhileACrowdMayBeBooting`, in tests/store/services_test.cpp; and `AgentMachine.SoDoesOneWhoseMarginGrowsSlowly`, in tests/rounds/agent_machine_test.cpp.
+A live boot shows the bug only by chance.

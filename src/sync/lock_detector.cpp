@@ -44,9 +44,10 @@ bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth, bool samp
   // A guest has seen little of its host when it enters, and short gaps say little of the next. So it must
   // ride out an outage that begins in the middle of its longest. Only time with no gap at all earns it less.
   const Nanos needed = kRideThrough + (longest_gap_ > 0s ? longest_gap_ / 2 : -sought);
-  // A guess may delay a guest only so long. After that it goes by the gaps that it has seen.
-  const Nanos guessed = sought < kRideThrough ? std::min(expected_gap_, kTrial) : 0s;
-  const bool ample = worth >= kLockMargin && margin.length() >= std::max(needed, guessed);
+  const bool ample = worth >= kLockMargin && margin.length() >= needed;
+  // A gap that is expected must fit in the margin, or have had the time to come.
+  if (margin.length() < std::min(expected_gap_, kTrial) && sought < std::min(expected_gap_, kLongestWait))
+    return false;
   return now - *steady_since_ >= hold_down_ + (ample ? 0s : kTrial);
 }
 

@@ -7,7 +7,6 @@
 #include <functional>
 
 #include "rounds/glances.h"
-#include "support/known_bug.h"
 
 namespace cotime::rounds {
 namespace {
@@ -63,6 +62,12 @@ class World {
     return run_until([this, end = now + time](const Tally&) { return now >= end; });
   }
   Nanos margin() { return agent_.synchronizer().holdover_margin(); }
+  // In a crowd, only a guest that has been paused enters with a young margin.
+  void boot_and_pause() {
+    run_for(3s);
+    marked = true;
+    run_rounds(1);
+  }
   Nanos time_until_served() {
     const HostTime start = now;
     run_until([&](const Tally& tally) { return tally.served > 0 || now - start > 10s; });
@@ -265,6 +270,7 @@ TEST(AgentMachine, AGuestInACrowdTriesManyTimesBeforeItsMarginRunsOut) {
   World world;
   world.assurances.pauses_are_marked = true;
   world.host.least_period = least_period(256);
+  world.boot_and_pause();
   world.run_until([&](const Tally& tally) { return world.margin() > 400ms || tally.rounds > 1000; });
   ASSERT_GT(world.margin(), 400ms);
   world.answers = [] { return false; };
@@ -289,6 +295,7 @@ TEST(AgentMachine, AGuestThatHasEnteredMakesRoomInACrowdAndCanStillRideOutAnOuta
     World world(kTick, true);
     world.counter_ahead = 5h;
     world.host.least_period = least_period(static_cast<std::size_t>(guests));
+    world.boot_and_pause();
     world.run_for(1s);
     const HostTime began = world.now;
     for (int round = 0; round < 100; ++round) {
@@ -321,6 +328,7 @@ TEST(AgentMachine, AGuestWithAYoungMarginMakesNoRoom) {
   World world(kTick, true);
   world.counter_ahead = 5h;
   world.host.least_period = least_period(480);
+  world.boot_and_pause();
   world.run_until([&](const Tally& tally) { return world.margin() > 550ms || tally.rounds > 1000; });
   ASSERT_GT(world.margin(), 550ms);
   EXPECT_LT(world.booking.next_round - world.now, 10ms);
@@ -381,8 +389,17 @@ TEST(AgentMachine, SoDoesOneWhoseMarginGrowsSlowly) {
   world.host.least_period = least_period(1024);
   world.host.cores_to_spin_on = cores_to_spin_on(8, true);
   world.run_until([&](const Tally& tally) { return world.margin() > 0ns || tally.rounds > 1000; });
-  ASSERT_GT(world.margin(), 0ns);
-  known_bug("dense-boot-outlasts-a-young-margin", world.margin() > kWait);
+  EXPECT_GT(world.margin(), kWait);
+}
+
+TEST(AgentMachine, OneThatCanNeverHaveThatMarginStillEntersInTime) {
+  World world;
+  world.counter_ahead = 5h;
+  world.leg = 700ns;
+  world.host.least_period = least_period(1024);
+  world.run_for(2500ms);
+  EXPECT_GT(world.margin(), 0ns);
+  EXPECT_LT(world.margin(), 1s);
 }
 
 TEST(AgentMachine, ARoundEndsSoonWhateverTheRegionHolds) {
