@@ -569,3 +569,5 @@ No reading was outside its bound, and none ran backwards but by `handles-disagre
 
 **No test runs a drawn schedule.** One of those bugs is open and one breach is untraced, so such a test would fail now and then. Only 13 seeds ran on the final check.
 `audit_upsets` deals each kind once instead, on a fixed schedule. It leaves out the copies that are written over a file in place.
+
+[release-check.md](release-check.md) goes on from here, with the check before release 0.6.0.

@@ -49,3 +49,39 @@ We did not narrow them. Its live tests draw fresh seeds, so a narrower rule need
 | `COTIME_RUN`, and the ledger that a program can write | `run`, new |
 | The ceiling, the region's note, `last-page`, 0.5.0's copy of the last entry, and lines of `/proc` | `clock_files`, new. It damages the note, and forges none with a right checksum |
 | A whole page of 0.5.0, and the deputy's reply | none |
+
+All nine ran for 150 s from seed 1 under ASan and UBSan, sharing five cores, and found nothing. The new ones made few runs: `clock_files` 9,696, `commands` 32,738 and `run` 835,188. No defect was planted for them.
+
+## Results
+
+Every host was full, and `packaged`. The first six runs were on `6218a23` or just before, and the last two shortly before `dde0638`. The machine's other cores were busy.
+
+| run | cores | readings, millions | faults | worst error while SYNCED | slowest recovery | alarms |
+|---|---|---|---|---|---|---|
+| `ordinary-24`, seed 1 | 8 | 72 | | 202 ns | 1.17 s | 1 false |
+| `ordinary-512`, records on a disk | 8 | 98 | 16 | 321 ns | 9.64 s | 357. Those that we traced were the rig's; 145 of `audit_knows` were not traced |
+| `ordinary-512`, with a boot of 51 s | 8 | 98 | 7 | 253 ns | 6.99 s | 1,195. Those that we traced were false |
+| `any-fault-24`, seed 1 | 4 | 81 | 33 | 230 ns | 2.47 s | 12 of `cycle_descriptor` |
+| `any-fault-24`, seed 2 | 4 | 79 | 40 | 297 ns | 2.01 s | 16 of `cycle_descriptor`; 1 false |
+| `ordinary-512` | 8 | 107 | 16 | 224 ns | **4.84 s** | **13 of `recovery_3s`,** and 4 that follow from them |
+| `ordinary-24`, seed 3 | 4 | 75 | 39 | 225 ns | 1.99 s | **5 of `cycle_descriptor`** |
+| `any-fault-24`, seed 2 | 4 | 77 | 40 | 213 ns | 2.88 s | none |
+
+No reading lay outside its bound or went back within an epoch, and no acknowledged save was lost. The runs with lost files also showed `audit-misses-a-late-follower`, and three times `handles-disagree-after-a-loss`.
+
+- **With 64 busy guests to a core, an agent can take 3 to 5 s to start.** That happened in 13 of 568 starts. In those that we looked at, SYNCED came within 0.6 s of the page. We guess that each hand-off to a thread or a child costs a lap of the scheduler.
+  Such agents also warn that a sound disk has timed out. One guest dropped out 0.6 s after it had entered SYNCED, as it got no CPU for that long.
+- **A cycle on UTC made its descriptor readable up to a period early,** so the wait held up the loop for 5 to 18 ms. It is not traced. No tick was early.
+- **`cotime mark NAME` took 0.75 s of CPU beside 5,900 processes.** 128 calls at once took 85 s, and 110 calls said that they had run out of time. So the large host uses `--all`.
+
+## False alarms, and what was changed for them
+
+| alarm | cause | the rule now |
+|---|---|---|
+| `audit_knows` | A guest hung and then rebooted, so the last 6 s before the hang were never written | They count from the hang |
+| `audit_good` | A good stretch fell between two readings | It needs a reading inside |
+| `cycle_descriptor`, 28 times | All had missed a tick, as a thread does that is held up within the call. Some may have been the true breach | It goes by the first tick that was missed |
+| `waits` | The thread was held up for 31 ms within the reading before the call | The hold-up counts from that reading's start |
+| `recovery_3s` | Readers waited for the disk, wrappers took seconds to launch an agent, or a SYNCED reader waited 0.6 s for its core | Records go to a tmpfs, an outage lasts until the program itself runs, and a light guest's silence counts from 1 s |
+| `calibration_used` | An early agent saved before the last was launched | Only saves from before the kill are owed |
+| `fields` | The last fault landed after the run's planned end | The run lasts 4 s past its last fault |
