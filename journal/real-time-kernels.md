@@ -62,5 +62,5 @@ They were SYNCED 2 s after the thaw. A read-only mount cannot be frozen, but the
 
 Run once by hand, and SYNCED through a restore each: the `-rt` kernel of Linux 6.12, a new `-rt` guest on a 0.3.0 host, and a 0.3.0 agent in a VM that the new tool attached.
 
-Later, the power-off, the freeze and a suspend got cures of their own: see [restored-real-time-guest-hangs-at-its-end](bugs/restored-real-time-guest-hangs-at-its-end.md),
+Later, the raw binding [gave way to one that needs no flush](bugs/restore-during-the-mount-hangs.md). The power-off, the freeze and a suspend got cures of their own: see [restored-real-time-guest-hangs-at-its-end](bugs/restored-real-time-guest-hangs-at-its-end.md),
 [freeze-stops-a-real-time-agent](bugs/freeze-stops-a-real-time-agent.md) and [real-time-guest-hangs-after-a-suspend](bugs/real-time-guest-hangs-after-a-suspend.md).

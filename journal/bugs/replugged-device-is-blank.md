@@ -13,6 +13,7 @@
 | Keep the name while the VM runs, unless a clone runs too | Written, and taken out again. The AppArmor rule lets every QEMU open every such name, and is safe only because none exists while VMs merely run. One broken QEMU could then forge its neighbours' time, which is worse than an honest HOLDOVER |
 | A symbolic link in place of the name | Not tried: QEMU cannot enter the daemon's folder |
 | Names for ivshmem that end in `.shm`, which the AppArmor rule leaves out, kept while the VM runs unless a clone runs too | It worked, and was undone before any release. The hook does not see a clone that is launched unplugged, and [that clone got its original's region](clone-plugs-in-its-originals-region.md). A blank device is the lesser harm |
-| The same, but only for a name that holds the VM's own UUID, and with a record of every launch | Not tried. The name must also go when a clone is launched later |
+| The same, but only for a name that holds the VM's own UUID, and with a record of every launch | Weighed, and not built. The name must go when a clone is launched, so clones and their originals stay blank. So does every VM that is attached already, since its name is one that the AppArmor rule covers |
+| The daemon adopts the blank file | Weighed, and not built. The file is QEMU's, and only root can see whose QEMU made it. That needs a service of root's that acts on names which anybody can make in /dev/shm |
 
 **Tests.** `Hook.AnIvshmemDeviceThatIsPluggedInAgainFindsItsRegion` is expected to fail, in tests/vm/hook_test.cpp. `test_vms_notices_a_device_that_was_plugged_in_again` is in tests/packaging/test_libvirt.py.

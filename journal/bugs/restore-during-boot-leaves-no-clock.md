@@ -7,7 +7,7 @@
 **Cause.** QEMU saves nothing of a virtio-pmem device. After a restore its address registers are 0, while Linux still uses the old addresses.
 
 **Fix.** Before the agent starts, `mount-region` removes any such device that has no memory, and rescans the bus. Linux then sets it up as a new device. That works in lockdown, which forbids writing the registers back.
-A real-time kernel needs the device's queue for the mount. There the driver is bound again at every start, since a suspend kills the queue and leaves no sign. No disk exists on it at that moment, so that waits for no flush. The rescan had [a fault of its own](rescan-brings-back-removed-devices.md).
+A real-time kernel also had its queue revived at every start, until [the mount no longer needed one](restore-during-the-mount-hangs.md). The rescan had [a fault of its own](rescan-brings-back-removed-devices.md).
 For whatever else keeps an agent from its region, `cotime vms` now names each VM in whose region no agent has reported.
 
 **Test.** `test_a_guest_that_is_restored_before_its_driver_is_loaded_gets_a_clock` and `test_a_real_time_guest_gets_a_clock_after_a_restore_and_switches_off_after_another`, in tests/packaging/test_dead_device.py.

@@ -21,4 +21,16 @@ A second attempt ran these on Linux 6.1, after a restore but for the last.
 | SysRq's `o` | It hangs too. Only `b` skips the devices |
 | Unbind the disk's driver just after the mount, while the queue lives | Nothing is left to flush, but the region can no longer be mapped, and the guest has no clock |
 
+A third attempt read Linux 6.1 and QEMU's device for a way to make the flush fail. It cured [the mount](restore-during-the-mount-hangs.md), but not this. None of these was run.
+
+| option | why not |
+|---|---|
+| A broken queue, which fails at once and stays so through a restore | Linux breaks one if the device answers wrongly or has left the bus, and when it shuts the virtio device down. That comes after the disk, which is its child |
+| Legacy virtio, whose unmapped ports would read as all ones, and so as NEEDS_RESET | Linux's legacy driver does not take this device's number |
+| An NFIT table from inside the guest | Debian's kernel has no ACPI configfs, and lockdown forbids tables in an initrd |
+| `memmap=` with the device's address | The address moves with the VM's memory, and a stale one would claim RAM |
+| A second shutdown beside the stuck one | The first holds the locks of the disk's parent and of `reboot` |
+
+Since the mount no longer revives the queue, this also hits a guest that was restored or suspended before the package was installed.
+
 **Test.** `test_a_real_time_guest_gets_a_clock_after_a_restore_and_switches_off_after_another`, in tests/packaging/test_dead_device.py. The two open cases are marked `restored-real-time-guest-hangs-at-its-end` in tests/packaging/test_real_time_limits.py.

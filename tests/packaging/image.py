@@ -45,7 +45,8 @@ class Image:
         self.add_kernel(kernel)
         if packages:
             self.merge(extract_packages(folder / "packages", *packages))
-        if kernel == REAL_TIME_KERNEL:  # The one file under /usr/share that a program needs.
+        if kernel == REAL_TIME_KERNEL:  # For mount-region. Busybox has its other tools.
+            self.copy("usr/bin/flock")
             self.copy("usr/share/cotime/region.img", source=folder / "packages")
         shutil.copy(WITNESS, self.root / "usr/bin")
         for name, text in FILES.items():

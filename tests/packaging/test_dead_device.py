@@ -6,14 +6,18 @@ from image import REAL_TIME_KERNEL, STOCK_KERNEL, Image
 from rig import wait_for
 from vm import WORKING_BOUND_NS
 
+UNWANTED = "/sys/bus/pci/devices/0000:00:1f.3"
+
 
 class Guest:
-    """Its agent is not started at boot, as if the package came later."""
+    """Unless `arguments` ask for it, its agent is not started at boot, as if the package came later."""
 
-    def __init__(self, power_on, shared, kernel, arguments=""):
+    def __init__(self, power_on, shared, kernel, arguments="", units=None):
         self.host = power_on("one", days=1)
-        image = Image(shared / "image", kernel=kernel).pack()
-        self.host.define_linux("press", image, None, arguments)
+        image = Image(shared / "image", kernel=kernel)
+        for name, text in (units or {}).items():
+            image.write(f"etc/systemd/system/{name}", text)
+        self.host.define_linux("press", image.pack(), None, arguments)
         self.host.cotime("attach", "press")
         self.shell = self.host.boot("press")
 
@@ -58,6 +62,30 @@ def test_a_guest_that_is_restored_before_its_driver_is_loaded_gets_a_clock(power
     assert "no agent has used its region" in guest.host.run("cotime", "vms").stdout
     guest.start_agent()
     wait_for(lambda: guest.host.cotime("vms")["vms"][0]["agent_seen"], 10, "sign of the agent")
+
+
+def test_a_boot_that_is_restored_before_the_driver_gets_a_clock_and_keeps_a_device_removed(power_on, shared):
+    wanted = "systemd.wants=cotime-guest.service systemd.wants=remove.service"
+    guest = Guest(power_on, shared, STOCK_KERNEL, f"modprobe.blacklist=virtio_pmem {wanted}", {
+        "test.service.d/early.conf": "[Unit]\nDefaultDependencies=no\n",
+        "cotime-region.service.d/hold.conf":
+            "[Service]\nTimeoutStartSec=infinity\nExecStartPre=sh -c 'until rm /run/go; do sleep 1; done'\n",
+        "remove.service": "[Unit]\nDefaultDependencies=no\nAfter=systemd-udev-trigger.service\n"
+                          "Before=sysinit.target\n"
+                          f"[Service]\nType=oneshot\nExecStart=sh -c 'echo 1 >{UNWANTED}/remove'\n"})
+    guest.save_and_restore()
+    guest.shell.sh("touch /run/go")
+    guest.start_agent()
+    guest.shell.sh(f"test ! -e {UNWANTED}")
+
+
+def test_a_package_that_comes_later_asks_for_a_reboot_rather_than_bring_a_device_back(power_on, shared):
+    guest = Guest(power_on, shared, STOCK_KERNEL, "modprobe.blacklist=virtio_pmem")
+    guest.shell.sh(f"echo 1 >{UNWANTED}/remove")
+    guest.save_and_restore()
+    complaint, status = guest.shell.attempt("/usr/libexec/cotime/mount-region 2>&1")
+    assert status == 1 and "Reboot" in complaint
+    guest.shell.sh(f"test ! -e {UNWANTED}")
 
 
 def test_a_real_time_guest_gets_a_clock_after_a_restore_and_switches_off_after_another(power_on, shared):

@@ -1,6 +1,4 @@
-"""What a guest on a real-time kernel still cannot do."""
-
-import time
+"""A guest on a real-time kernel is restored at the worst moments."""
 
 import pytest
 
@@ -25,12 +23,8 @@ def test_a_restored_guest_ends(power_on, shared, command, last_words):
         wait_for(guest.is_off, 10, "end")
 
 
-@known_bug("restore-during-the-mount-hangs")
 def test_a_guest_that_is_restored_while_it_mounts_its_region_gets_a_clock(power_on, shared):
     """A pipe in place of the file system's image holds the mount until the restore is over."""
-    def waits_for_the_queue():
-        return guest.shell.attempt("grep -qs virtio_pmem_flush /proc/[0-9]*/stack")[1] == 0
-
     guest = Guest(power_on, shared, REAL_TIME_KERNEL)
     image = "/usr/share/cotime/region.img"
     guest.shell.sh(f"udevadm settle; mv {image} /run/image; mkfifo {image} /run/held /run/restored")
@@ -38,32 +32,42 @@ def test_a_guest_that_is_restored_while_it_mounts_its_region_gets_a_clock(power_
     guest.shell.sh("systemctl start --no-block cotime-guest; cat /run/held")
     guest.save_and_restore()
     guest.shell.sh("true >/run/restored")
-    deadline = time.monotonic() + 30
-    wait_for(lambda: waits_for_the_queue() or guest.has_bound(), 60, "bound, nor the known cause of none")
-    with the_bug():
-        wait_for(guest.has_bound, 30, "bound")
-        assert time.monotonic() < deadline
+    wait_for(guest.has_bound, 30, "bound")
+
+
+def test_a_file_system_that_restores_take_away_during_the_mount_is_written_again(power_on, shared):
+    """One comes just before the partition table is read, and one when ext4 has been mounted."""
+    guest = Guest(power_on, shared, REAL_TIME_KERNEL, "lockdown=confidentiality")
+    tools = ("blockdev", "mv")
+    hold_once = "{0}() {{ unset -f {0}; echo >/run/held; cat /run/restored; {0} $*; }}; "
+    script = "".join(map(hold_once.format, tools)) + ". $0"
+    guest.shell.sh(f"mkfifo /run/held /run/restored /run/status; (sh -c '{script}' "
+                   "/usr/libexec/cotime/mount-region; echo $? >/run/status) >/dev/console 2>&1 &")
+    for _ in tools:
+        guest.shell.sh("timeout 60 cat /run/held")
+        guest.save_and_restore()
+        guest.shell.sh("true >/run/restored")
+    assert guest.shell.sh("timeout 60 cat /run/status") == "0"
+    guest.start_agent()
 
 
 def test_a_disk_that_is_plugged_in_during_the_rescan_stays(power_on, shared):
-    guest = Guest(power_on, shared, REAL_TIME_KERNEL)
+    guest = Guest(power_on, shared, REAL_TIME_KERNEL, "modprobe.blacklist=virtio_pmem")
     (disk := shared / "disk").write_bytes(bytes(1 << 20))
     disk.chmod(0o666)
     guest.shell.sh("udevadm settle")
     guest.save_and_restore()
-    guest.shell.sh("bus=$(readlink -f /sys/bus/nd/devices/ndbus0); systemctl start --no-block cotime-region; "
-                   "while [ -e $bus ] && [ ! -s /dev/cotime-region ]; do :; done")
+    guest.shell.sh("cd $(dirname $(grep -lx 0x105b /sys/bus/pci/devices/*/device)); "
+                   "systemctl start --no-block cotime-region; while [ -e device ]; do :; done")
     guest.host.virsh("attach-disk", "press", disk, "vdb", "--live")
     guest.shell.sh("systemctl start cotime-region")
     wait_for(lambda: guest.shell.attempt("test -e /sys/block/vdb")[1] == 0, 15, "disk")
 
 
-@known_bug("rescan-brings-back-removed-devices")
 def test_a_removed_device_stays_away_after_a_restore(power_on, shared):
     guest = Guest(power_on, shared, REAL_TIME_KERNEL)
     removed = "/sys/bus/pci/devices/0000:00:1f.3"
     guest.shell.sh(f"udevadm settle; echo 1 >{removed}/remove")
     guest.save_and_restore()
     guest.shell.sh(f"test ! -e {removed} && systemctl start cotime-region")
-    with the_bug():
-        assert guest.shell.attempt(f"test -e {removed}")[1] == 1
+    assert guest.shell.attempt(f"test -e {removed}")[1] == 1
