@@ -40,7 +40,7 @@ Faults come too often there for a guest to settle at 8 rounds a second. Such a g
 - **Cracks.** A stretch that went on after a slot of another kind began 2 ms late, so a clean window was unknown.
 - **An agent of 0.5.0 was never good,** since it does not say when it was first SYNCED, and each look began afresh.
 
-One limit stays. A handle takes one reading that is not SYNCED when it follows a lost page, however long it was idle before. No record can date that reading.
+Two kinds of false good outlasted these: [a late follower](bugs/audit-misses-a-late-follower.md) and [a hidden jump](bugs/audit-misses-a-jump-before-a-marker.md).
 
 ## The host copies
 
@@ -78,4 +78,9 @@ A line whose round is under 50 ms old also waits for the next tick, so that a bo
 | a dropout a day | 460, 514 ms | 14, 14 ms |
 | full logs | 958, 976 ms | 39, 54 ms |
 
-Full logs take over 2 s of CPU, so one or two cores would miss the second.
+Full logs take about 2 s of CPU, half of it in the parser, so one core would miss the second. Two cheap ways were timed against that, in alternating runs on a busy VM:
+
+| CPU seconds | without | with | verdict |
+|---|---|---|---|
+| The whole parser inlined | 2.12, 2.13, 1.70 | 1.72, 1.57, 1.32 | Dropped. It adds 630 KB to the tool, and over a minute to the build |
+| `memrchr` for line breaks, no set of keys when all is read, no copy of each key (not timed apart) | 1.88, 2.23, 1.64 | 1.74, 1.61, 1.63 | Kept, though the gain is within the noise |

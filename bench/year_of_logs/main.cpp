@@ -21,6 +21,7 @@ constexpr Nanos kYear = std::chrono::days{365};
 Nanos write_year(const std::filesystem::path& log, std::int64_t dropouts, std::mt19937_64& random) {
   const Nanos boot = utc_now() - kYear - 1h;
   records::GuestReport report{.status = 2, .error = 300ns, .epoch = 1, .first_agent_id = random()};
+  report.unconfirmed.fill(1);
   std::vector<events::Sighting> sightings;
   const auto look = [&](Nanos time) {
     report.time = report.paired_host = HostTime{time};

@@ -1,13 +1,31 @@
-# `audit` says good for a reading that followed a lost page
+# `audit` said good for a reading that followed a lost page
 
-**Found by** [the tester of the audit](audit-held-against-readings.md). **Open.**
+**Found by** [the tester of the audit](audit-held-against-readings.md). **Fixed,** but for an application that outlives what looks like its guest's boot.
 
-**How it shows.** The clock page or the region is lost, and the agent is soon SYNCED on a new one. An application that was idle meanwhile gets one HOLDOVER reading when it next looks. `cotime audit` calls that moment good.
-It says the same of all the time in which an application cannot follow, as with the library of 0.5.0 after an upgrade. Each reading's own status is true.
+**How it showed.** The clock page or the region is lost, and the agent is soon SYNCED on a new one. An application that was idle meanwhile gets one HOLDOVER reading when it next looks. `cotime audit` called that moment good.
+It said the same of all the time in which an application cannot follow, as with the library of 0.5.0 after an upgrade.
 
-**Cause.** The record is of the clock that the agent publishes. Nothing tells the agent which handles are still on the old page.
+**Cause.** The record is of the clock that the agent publishes. Nothing told the agent which handles were still on the old page.
 
-**Options, none of them built.** Members could note in the ceiling when they follow, but observers may write nothing. The reading that follows could be SYNCED, but an application that looks only at the status would then miss the change of epoch.
-All time after a loss could be unknown until the next boot, which would throw away months of true answers.
+**Fix.** The agent asks the kernel for a write lease on each lost file, which it gets only when the last mapping has gone. The report dates that, and the time until then is `old_page`, which is unknown.
+The files are linked beside the page meanwhile, so the next agent goes on asking.
 
-**Test.** `test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good`, in tests/events/test_audit.py, is expected to fail.
+| option that lost, on paper | why |
+|---|---|
+| The reading that follows is SYNCED | A SYNCED read promises no system call. It would not help a handle that cannot follow |
+| Members note in the ceiling when they follow | Observers may write nothing |
+| Readers take a lock that their mapping keeps | The library of 0.5.0 does not, and a seccomp filter may forbid the call |
+| inotify's `IN_DELETE_SELF` | A user gets 128 instances, and a watch dies with its agent |
+| A search of `/proc` | The agent has no capabilities, and cannot see other users' processes |
+| All time after a loss is unknown until the next boot | Every upgrade is such a loss. This remains only where the kernel cannot be asked |
+
+## What cannot be known
+
+Let a guest lose its folder and its region while no agent runs. In one history an idle application still maps the old files, and in the other it has exited. No name or descriptor leads to those files, and an idle application does nothing.
+So the next agent sees the same in both, for ever. It must either call the late reading good, or never call anything good again.
+
+In a VM the kernel's boot id shows that there was no boot. The agent then takes the second course, if its lock or the region's claim is left. A process does so if its lock is left.
+For a process, an empty folder is also how each new container starts, and the logs already count that as a boot. There it takes the first course, or a restarted container would be unknown until its host booted.
+
+**Tests.** `test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good` has five kinds of loss, each with a restart of the agent.
+The random faults no longer excuse the reading that follows, and have a second application that reads every 0.7 s.

@@ -110,7 +110,7 @@ int audit(const Command& command, const AuditArguments& arguments) {
   answer["verdict"] = name(worst);
 
   constexpr std::array kMeanings{"SYNCED throughout, and no reading was found wrong",
-                                 "no fault is known, but part of this time has no record",
+                                 "no fault is known, but part of this time is not known to be good",
                                  "part of this time was not SYNCED, or was found wrong"};
   if (arguments.json) {
     print_json(answer);

@@ -61,6 +61,8 @@ constexpr auto kAdvice = std::to_array<Advice>({
     {"not_yet_synced", "the clock had yet to be SYNCED after its start", ""},
     {"no_record", "no record of this guest reaches back so far", ""},
     {"not_watched", "nobody watched the guest, or the record of that is lost", ""},
+    {"unconfirmed", "the clock was SYNCED, but no later exchange could confirm that it was right", ""},
+    {"old_page", "the clock was SYNCED, but an application may still have had a lost page open", ""},
     {"lines_lost", "the guest counted events that the log lacks", ""},
     {"clock_stepped", "the system clock stepped, so these times are in doubt", ""},
     {"contested", "two guests reported through one region", ""},

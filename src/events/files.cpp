@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <ranges>
 #include <set>
 #include <tuple>
@@ -127,10 +128,11 @@ void append_events(const std::filesystem::path& folder, const std::vector<std::s
 void read_back(const fs::path& folder, const std::function<bool(std::string_view)>& is_enough) {
   for (std::size_t age = 0; age <= kOlderFiles; ++age) {
     const std::string text = contents_of(file_of(folder, age));
-    for (std::string_view rest = text; !rest.empty();) {
-      const std::size_t start = rest.rfind('\n') + 1;  // 0 if there is no line break.
-      if (start < rest.size() && is_enough(rest.substr(start))) return;
-      rest = rest.substr(0, std::max<std::size_t>(start, 1) - 1);
+    for (const char* end = text.data() + text.size(); end != nullptr;) {
+      const auto* gap =
+          static_cast<const char*>(::memrchr(text.data(), '\n', static_cast<std::size_t>(end - text.data())));
+      const std::string_view line(gap == nullptr ? text.data() : gap + 1, std::exchange(end, gap));
+      if (!line.empty() && is_enough(line)) return;
     }
   }
 }

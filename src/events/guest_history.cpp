@@ -71,7 +71,8 @@ Claim::Rank rank_of_wrong_line(const Claims& claims, const Period& found) {
 void explain_until_synced(Claims& claims, Nanos since, const std::string& cause) {
   Nanos until = Nanos::max();
   for (const Claim& claim : claims) {
-    if (claim.rank == Claim::Rank::kSynced && claim.period.since > since)
+    if ((claim.rank == Claim::Rank::kSynced || claim.rank == Claim::Rank::kUnproved) &&
+        claim.period.since > since)
       until = std::min(until, claim.period.since);
   }
   claims.push_back({{since, until}, Claim::Rank::kExplained, cause});

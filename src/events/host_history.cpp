@@ -98,7 +98,7 @@ History history_of(const std::string& guest, const fs::path& log, const fs::path
   }
   std::ranges::reverse(history.events);
   // The host is not asked about a guest that was away all the time, unless by its name.
-  if (is_named || (!region.empty() && !has_left) || was_around(claims, question.period))
+  if (is_named || (!region.empty() && !has_left) || was_around(claims, question.period, has_left))
     history.claims[guest] = std::move(claims);
   return history;
 }

@@ -42,11 +42,11 @@ class LineReader final : public json::json_sax_t {
     return true;
   }
   bool string(std::string& value) override {
-    if (key_ == "cause") incident_.cause = value;
+    if (std::string_view(key_) == "cause") incident_.cause = value;
     return true;
   }
   bool key(std::string& name) override {
-    key_ = name;
+    key_.swap(name);
     return true;
   }
   bool start_object(std::size_t /*size*/) override { return key_.empty(); }
@@ -117,7 +117,7 @@ std::vector<Incident> read_incidents(const std::filesystem::path& folder, std::s
     auto incident = incident_in(text);
     if (!incident) return false;
     const Incident& line = lines.emplace_back(std::move(*incident));
-    if (line.cause != kWithdrawn) seen.insert(line.key);
+    if (line.cause != kWithdrawn && (last != SIZE_MAX || seen.size() <= kOpenToChange)) seen.insert(line.key);
     // Whatever was last written before `since` had ended by then.
     return seen.size() > kOpenToChange && (seen.size() - kOpenToChange > last || line.logged_utc < since);
   });

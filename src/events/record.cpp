@@ -50,8 +50,9 @@ std::optional<Sighting::Account> account_of(const records::GuestReport& report, 
       report.page_lost != 0 || report.contested != 0)
     return std::nullopt;
   // What came before a slow exchange may yet be found wrong.
-  if (report.round_trip > 2 * std::min(report.error, kSyncedLimit) + kSyncedLimit) return std::nullopt;
+  if (!is_conclusive(report)) return std::nullopt;
 
+  const bool is_old = report.consent_keeper != report.agent_id;  // Its agent is of 0.5.0.
   const HostTime latest = *now.reference + kDatingError;
   const auto past = [&](HostTime time, Nanos later = {}) {
     return std::clamp(HostTime{clamped(Int128{ns(time)} + std::max(later, Nanos{}).count())}, HostTime{},
@@ -64,6 +65,8 @@ std::optional<Sighting::Account> account_of(const records::GuestReport& report, 
                            static_cast<std::uint32_t>(report.outside_synced.count())},
       .now = *now.reference,
       .confirmed = std::min(past(report.paired_host), *now.reference),
+      // An old agent does not watch its lost pages, but each begins an epoch.
+      .all_followed = is_old && report.epoch != now.timescale ? HostTime::max() : report.all_followed,
       .last_wrong = {past(report.wrong.from), past(report.wrong.until), Reason::kFoundWrong}};
 
   const std::uint64_t kept = std::min(report.dropouts, report.history.recent.size());
@@ -75,11 +78,12 @@ std::optional<Sighting::Account> account_of(const records::GuestReport& report, 
   }
   for (std::uint64_t age = kept; age-- > 0;) {
     const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
-    // An agent of 0.5.0 dates a lost page by when it found that, or by the end of the margin.
-    const bool may_be_older =
-        report.consent_keeper != report.agent_id && dropout.cause > records::Cause::kCounterWentBack;
+    // An old agent dates a lost page by when it found that, or by the end of the margin.
+    const bool may_be_older = is_old && dropout.cause > records::Cause::kCounterWentBack;
+    const int code = report.unconfirmed[(report.dropouts - age) % report.unconfirmed.size()];
+    const HostTime confirmed = code == 0 ? HostTime{} : past(dropout.began) - (code - 1) * 1ms;
     const Sighting::Span span{past(dropout.began), past(dropout.began, dropout.length),
-                              reason_of(dropout.cause), may_be_older};
+                              reason_of(dropout.cause), may_be_older, confirmed};
     if (dropout.length == kUnbounded && age == 0) {
       account.open_dropout = span;
     } else {
@@ -118,7 +122,7 @@ class Extension {
 
     for (const Sighting::Span& dropout : account_.dropouts) {
       if (dropout.until <= reached_) continue;
-      if (has_all && !dropout.may_be_older) add_synced(short_of_wrong(dropout.from));
+      if (has_all && !dropout.may_be_older) add_synced(short_of_wrong(dropout.from), dropout.confirmed);
       // After a revert to a snapshot, the agent dates its dropout from a time that the record knows better.
       const HostTime from = std::max(std::exchange(reached_, dropout.until), dropout.from);
       add(kDropout, dropout.reason, from + earliest_, dropout.until + latest_);
@@ -133,7 +137,8 @@ class Extension {
     const bool has_just_begun = ended_one || (!goes_on_ && account_.synced_from > start);
     if (open ? !has_all || open->may_be_older : !has_all && !has_just_begun)
       reached_ = std::max(reached_, end - 1ns);
-    add_synced(end);
+    // The first exchange after a dropout's start settles how much before it is confirmed.
+    add_synced(end, open && account_.confirmed > open->from ? open->confirmed : end);
     if (const auto& wrong = account_.last_wrong; goes_on_ ? newly_wrong > 0 : wrong.until > start)
       add(kWrong, wrong.reason, wrong.from + earliest_, wrong.until + latest_);
   }
@@ -155,7 +160,17 @@ class Extension {
     stretches_.push_back({period, kind, reason, 0, reached_, account_.counts, offset_});
   }
 
-  void add_synced(HostTime until) {
+  // The published clock was SYNCED. That is good where all handles were on it, and an exchange confirmed it.
+  void add_synced(HostTime until, HostTime confirmed) {
+    // A handle is left behind only in a dropout.
+    if (newest().kind != kSynced || newest().reached != reached_ || account_.synced_from > reached_)
+      advance(kUnproved, Reason::kOldPage, std::min(until, account_.all_followed));
+    advance(kSynced, Reason::kNone,
+            until - confirmed <= kDatingError / 2 ? until : confirmed);  // It is rounded.
+    advance(kUnproved, Reason::kUnconfirmed, until);
+  }
+
+  void advance(Stretch::Kind kind, Reason reason, HostTime until) {
     const HostTime from = std::max(reached_, account_.synced_from);
     if (until < from || until == reached_) return;
     const Stretch before = newest();
@@ -163,13 +178,13 @@ class Extension {
         clock::names_timescale(before.counts.run, account_.counts.run) && before.reached == from;
     HostTime since = from + (follows ? earliest_ : latest_);
     if (follows && before.kind == kDropout) since = HostTime{before.period.until};
-    if (follows && before.kind == kSynced) {
+    if (follows && before.kind == kind && before.reason == reason) {
       since = HostTime{before.period.since};
       stretches_.pop_back();
     }
     reached_ = until;
     // What follows is dated by another look, and must leave no crack.
-    add(kSynced, Reason::kNone, since, until + earliest_ + kDatingError / 2);
+    add(kind, reason, since, until + (kind == kSynced ? earliest_ + kDatingError / 2 : latest_));
   }
 
   std::vector<Stretch>& stretches_;
@@ -189,7 +204,7 @@ fs::path older_record(const fs::path& file) {
 
 std::optional<Stretch> stretch_in(const Slot& slot) {
   const auto stretch = slot.value();
-  const bool sound = stretch && stretch->kind <= Stretch::Kind::kDoubted &&
+  const bool sound = stretch && stretch->kind <= Stretch::Kind::kUnproved &&
                      is_sane(stretch->reached.time_since_epoch()) && is_sane(stretch->offset);
   return sound ? stretch : std::nullopt;
 }
@@ -219,8 +234,9 @@ void extend_file(const fs::path& path, const std::vector<Sighting>& sightings) {
 }  // namespace
 
 std::string_view name(Reason reason) {
-  constexpr std::array<std::string_view, 6> kNames{"agent_silent", "not_yet_synced", "clock_stepped",
-                                                   "contested",    "found_wrong",    ""};
+  constexpr std::array<std::string_view, 8> kNames{"agent_silent", "not_yet_synced", "clock_stepped",
+                                                   "contested",    "found_wrong",    "",
+                                                   "unconfirmed",  "old_page"};
   if (reason < Reason::kAgentSilent) return name(static_cast<records::Cause>(reason));
   return monitor::name_in(kNames, static_cast<int>(reason) - static_cast<int>(Reason::kAgentSilent));
 }

@@ -30,7 +30,9 @@ enum class Reason : std::uint16_t {
   kClockStepped,
   kContested,
   kFoundWrong,
-  kNone
+  kNone,
+  kUnconfirmed,
+  kOldPage,
 };
 [[nodiscard]] std::string_view name(Reason reason);
 
@@ -43,8 +45,8 @@ struct Counts {
 
 // As it is stored, behind a checksum.
 struct Stretch {
-  // kOutside is a dropout whose end was not yet known.
-  enum class Kind : std::uint16_t { kSynced, kDropout, kOutside, kWrong, kDoubted };
+  // kOutside is a dropout whose end was not yet known. In kUnproved the published clock was SYNCED.
+  enum class Kind : std::uint16_t { kSynced, kDropout, kOutside, kWrong, kDoubted, kUnproved };
 
   Period period{{}, {}};
   Kind kind = Kind::kDoubted;
@@ -63,12 +65,14 @@ struct Sighting {
     HostTime until{};
     Reason reason = Reason::kNone;
     bool may_be_older = false;
+    HostTime confirmed{};  // How far the SYNCED before it was.
   };
   // The agent's account, if its times are on the reference, and an exchange has confirmed them.
   struct Account {
     Counts counts;
     HostTime now{};
-    HostTime confirmed{};        // It speaks up to here.
+    HostTime confirmed{};  // It speaks up to here.
+    HostTime all_followed{};
     HostTime synced_from{};      // Since then and its first SYNCED, it has had no dropout but...
     std::vector<Span> dropouts;  // ...these, which have ended.
     std::optional<Span> open_dropout;

@@ -42,7 +42,7 @@ State state_at_start(const records::GuestReport& inherited, State now) {
 // Whether the next dropout ended a SYNCED that the log does not show. That of a page which was lost with no
 // agent ended the SYNCED from before the loss.
 bool missed_a_return(std::optional<State> logged, const records::GuestReport& last) {
-  if (logged == State::kUnsynced) return static_cast<State>(last.sync.before_loss.status) != State::kSynced;
+  if (logged == State::kUnsynced) return last.sync.before_loss.synced_until == HostTime{};
   return logged != State::kSynced;
 }
 
@@ -58,7 +58,7 @@ bool has_news(const records::GuestReport& seen, const records::GuestReport& repo
                       last.length,
                       of.wrong.count,
                       of.sync.needs_new_epoch,
-                      of.sync.before_loss.status};
+                      of.sync.before_loss.synced_until};
   };
   return gist(seen) != gist(report);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <iterator>
+#include <ranges>
 
 #include "events/incident.h"
 
@@ -35,6 +36,7 @@ Part first_part(const Active& active, const Period& period, std::string_view cau
     if (claim->rank == Rank::kSynced && doubted) continue;
     if (claim->rank > Rank::kDoubted)
       part.verdict = claim->rank == Rank::kSynced ? Verdict::kGood : Verdict::kBad;
+    if (claim->rank == Rank::kUnproved) part.verdict = Verdict::kUnknown;
     part.cause = claim->cause;
   }
   return part;
@@ -43,7 +45,8 @@ Part first_part(const Active& active, const Period& period, std::string_view cau
 }  // namespace
 
 Claims claims_of(const std::vector<Stretch>& record) {
-  constexpr std::array kRanks{Rank::kSynced, Rank::kDropout, Rank::kOutside, Rank::kWrong, Rank::kDoubted};
+  constexpr std::array kRanks{Rank::kSynced, Rank::kDropout, Rank::kOutside,
+                              Rank::kWrong,  Rank::kDoubted, Rank::kUnproved};
   Claims claims;
   claims.reserve(record.size());
   for (const Stretch& stretch : record) {
@@ -81,6 +84,8 @@ std::vector<Part> judge(const Claims& claims, const Period& window) {
 }
 
 std::vector<Period> unaccounted(Claims claims, Period window) {
+  // What is only unproved had no event.
+  std::ranges::replace(claims | std::views::transform(&Claim::rank), Rank::kUnproved, Rank::kSynced);
   Nanos first_synced = Nanos::max();
   Claims lines;
   for (const Claim& claim : claims) {
@@ -112,9 +117,13 @@ std::vector<Period> unaccounted(Claims claims, Period window) {
   return gaps;
 }
 
-bool was_around(const Claims& claims, const Period& window) {
+bool was_around(const Claims& claims, const Period& window, bool has_left) {
   Period life{Nanos::max(), Nanos::min()};
+  has_left |= std::ranges::any_of(claims, [](const Claim& claim) {
+    return claim.period.until == Nanos::max() && is_absence(claim.cause);
+  });
   for (const auto& [period, rank, cause] : claims) {
+    if (rank == Rank::kSynced && !has_left) life.until = Nanos::max();  // Its record ends if its agent dies.
     if (rank != Rank::kExplained) {
       life = {std::min(life.since, period.since), std::max(life.until, period.until)};
       if (period.overlaps(window)) return true;

@@ -20,6 +20,7 @@ struct Claim {
     // A log's dropout. It may be presumed, or be dated from before a snapshot, so it gives way to proof.
     kLogged,
     kSynced,
+    kUnproved,
     kDropout,
     kWrong,
     kLoggedWrong,
@@ -50,7 +51,8 @@ struct Part {
 // record has a dropout whose lines are gone. A window with no start begins with the first SYNCED.
 [[nodiscard]] std::vector<Period> unaccounted(Claims claims, Period window);
 
-// False if the guest had yet to come, or had left, for all of `window`.
-[[nodiscard]] bool was_around(const Claims& claims, const Period& window);
+// False if the guest had yet to come, or had left, for all of `window`. It is taken to stay, unless it
+// `has_left` or its log says so.
+[[nodiscard]] bool was_around(const Claims& claims, const Period& window, bool has_left = false);
 
 }  // namespace cotime::events

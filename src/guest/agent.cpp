@@ -50,7 +50,7 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
 }
 
 // Readers open these by themselves, from other working folders.
-clock::Sources sources_of(const Options& options, const Link& link) {
+clock::Sources sources_of(const Options& options, const Link& link, bool follows_an_agent) {
   const auto absolute = [](const std::filesystem::path& path) {
     return path.empty() ? path : std::filesystem::absolute(path);
   };
@@ -59,7 +59,9 @@ clock::Sources sources_of(const Options& options, const Link& link) {
           absolute(link.region_mapping()->path()),
           options.state,
           options.members,
-          std::bind_front(handover_date, options.regions)};
+          std::bind_front(handover_date, options.regions),
+          options.regions.empty(),
+          follows_an_agent};
 }
 
 // The first report that is `wanted`, if one comes in time. An agent that is `ending` makes no more, and its
@@ -122,7 +124,7 @@ class Agent {
         faults_(faults),
         devices_(options_.regions.empty() ? await_devices() : DevicePaths{}),
         links_(connect()),
-        writer_(options_.clock, sources_of(options_, *links_.latest()), faults_),
+        writer_(options_.clock, sources_of(options_, *links_.latest(), follows_an_agent_), faults_),
         loop_(options_, links_, writer_, faults_, pulses.timing, follows_an_agent_),
         counter_watch_(options_),
         timing_(start_timing()),  // The clock is kept first: after a restart, its bound is growing.
@@ -234,6 +236,9 @@ class Agent {
       const HostTime published = host_time(links_.latest()->region().host_status.host_time_ns.load());
       period = std::min(period, silence_.look(report, published));
     }
+    // Most handles follow a lost page at once, and no time is known to be good until that has been seen.
+    patience_ = writer_.has_stragglers() ? std::min(2 * patience_, kIdlePeriod) : kGlance;
+    if (writer_.has_stragglers()) period = std::min(period, patience_);
     return std::max(period, kGlance);
   }
 
@@ -260,6 +265,7 @@ class Agent {
   monitor::Trouble control_trouble_{Shortfall::kControlSocket};
   monitor::Trouble page_trouble_;
   SilenceWatch silence_;
+  Nanos patience_ = kGlance;
   std::uint64_t lost_pages_ = 0;
 };
 

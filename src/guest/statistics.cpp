@@ -23,7 +23,7 @@ bool synced_at(const clock::ClockModel& model, RawTime now) {
 
 records::LastStanding last_set(const records::GuestReport& report) {
   if (report.status == static_cast<std::int64_t>(Status::kUnsynced)) return report.sync.before_loss;
-  return {report.time, report.status, report.synced_until, report.epoch};
+  return {report.time, report.synced_until, report.epoch};
 }
 
 }  // namespace
@@ -39,6 +39,7 @@ Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::Gues
       discards_before_(report_.discards),
       widest_before_(report_.widest_recent_error) {
   if (report_.paired_host != HostTime{}) answered_ = {last_set_.epoch, report_.paired_host};
+  if (is_conclusive(report_)) confirmed_ = report_.paired_host;
   report_.agent_id = report_.consent_keeper = agent_id;
   since_marker_ = std::clamp(report_.sync.since_marker, Nanos::zero(), kRecovery);
 }
@@ -99,6 +100,7 @@ void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nan
                              : std::clamp(clock::synced_end(published_), start, start + elapsed);
     report_.outside_synced += start + elapsed - left;
     begin_dropout(has_lapsed ? cause : Cause::kLostPage, clock::time_at(published_, left));
+    awaits_exchange_ = published_.target;
   } else if (!was_synced && published_.ceiling != Status::kUnsynced &&
              report_.status == static_cast<std::int64_t>(Status::kSynced)) {
     // The last agent died between taking the bound away and reporting that.
@@ -108,6 +110,7 @@ void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nan
   } else if (!was_synced && ever_synced_) {
     report_.outside_synced += elapsed;
   }
+  if (circumstances.disruption != Disruption::kNone) awaits_exchange_.reset();
   const bool marked = circumstances.disruption == Disruption::kMarker;
   if (marked) since_marker_ = {};
   if (!marked || first_round_) since_marker_ += elapsed;
@@ -151,7 +154,7 @@ bool Statistics::is_answered() const {
 // The page was lost with no agent, and the clock has just been set again.
 void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
   const records::LastStanding& last = last_set_;
-  const bool was_synced = last.status == static_cast<std::int64_t>(Status::kSynced);
+  const bool was_synced = last.synced_until != HostTime{};
   const HostTime known_until = was_synced ? last.synced_until : last.time;
   HostTime left = std::min(known_until, now);
   ever_synced_ = ever_synced_ || was_synced;
@@ -167,8 +170,7 @@ void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
     report_.booked_since_paired += counted_until - last.time;
     report_.unbooked += std::max(by_counter - counted_until, Nanos::zero());
   }
-  if (ever_synced_ && last.status != static_cast<std::int64_t>(Status::kUnsynced))
-    report_.outside_synced += now - left;
+  if (ever_synced_ && known_until != HostTime{}) report_.outside_synced += now - left;
   if (was_synced)
     begin_dropout(left < now ? Cause::kAgentDown : Cause::kLostPage,
                   same_timescale ? std::min(last.time, now) : now);
@@ -201,7 +203,13 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
       before.ceiling != Status::kUnsynced)
     follow_epoch(fresh.time - aged.time);
   if (fresh.status != Status::kUnsynced) keep_dates_before(fresh.time);
-  if (is_synced) end_dropout(clock::time_at(next, in_force));
+  if (is_synced) {
+    end_dropout(clock::time_at(next, in_force));
+    report_.all_followed = std::min(report_.all_followed, fresh.time);
+  }
+  if (circumstances.has_stragglers || circumstances.handed_over) report_.all_followed = HostTime::max();
+  report_.error = fresh.error;
+  confirm();
   if (ever_synced_)
     note_error(circumstances.handed_over ? kUnbounded : std::max(aged.error, fresh.error), elapsed);
   ever_synced_ = ever_synced_ || is_synced;
@@ -215,7 +223,6 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   ++report_.rounds;
   report_.time = fresh.time;
   report_.status = static_cast<std::int64_t>(fresh.status);
-  report_.error = fresh.error;
   report_.synced_until = is_synced ? clock::synced_until(next) : HostTime{};
   report_.marker = circumstances.marker;
   report_.alarm = circumstances.alarm;
@@ -281,6 +288,19 @@ Cause Statistics::cause_of_dropout(const records::SyncReport& diagnostics, const
 void Statistics::begin_dropout(Cause cause, HostTime began) {
   ++dropouts_of(cause, report_);
   report_.history.numbered(++report_.dropouts) = {cause, began};
+  const auto lead = std::chrono::round<std::chrono::milliseconds>(began - confirmed_).count();
+  report_.unconfirmed[report_.dropouts % report_.unconfirmed.size()] =
+      lead < 0 || lead >= UINT16_MAX ? 0 : static_cast<std::uint16_t>(1 + lead);
+}
+
+// A bound that has grown for long would fit a jump too. So the exchange must find the old line still right.
+void Statistics::confirm() {
+  if (!is_answered() || !is_conclusive(report_)) return;
+  confirmed_ = report_.paired_host;
+  const auto line = std::exchange(awaits_exchange_, std::nullopt);
+  if (line && std::chrono::abs(clock::aim_at({.target = *line}, report_.paired_counter) - confirmed_) <=
+                  kSyncedLimit + report_.round_trip / 2)
+    report_.unconfirmed[report_.dropouts % report_.unconfirmed.size()] = 1;
 }
 
 // A marker accounts for the pause and the promised recovery. Whatever keeps the guest out after that was not
@@ -301,6 +321,7 @@ void Statistics::follow_epoch(Nanos step) {
   for (records::Dropout& dropout : report_.history.recent) dropout.began += step;
   report_.wrong.from += step;
   report_.wrong.until += step;
+  confirmed_ += step;
   moved_since_utc_ += step;
 }
 

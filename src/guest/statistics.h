@@ -23,6 +23,7 @@ class Statistics {
     double steering_limit_ppm = 0;  // The reference's. Any change withdraws the bound.
     bool region_lost = false;       // At the disruption, its signal was void or absent.
     bool handed_over = false;  // To a new page. Following it costs each handle a reading that is not SYNCED.
+    bool has_stragglers = false;  // As the round began, a handle may still have been on a lost page.
     // The HostStatus's words, loaded before the round's last check for a disruption.
     std::uint64_t marker = 0;
     std::uint64_t alarm = 0;
@@ -83,6 +84,7 @@ class Statistics {
   [[nodiscard]] Nanos most_passed(const clock::ClockModel& next) const;
   void bridge_lost_page(const clock::ClockModel& next, HostTime now);
   void begin_dropout(records::Cause cause, HostTime began);
+  void confirm();
   void unplan_dropout(records::Cause cause);
   void end_dropout(HostTime ended);
   void follow_epoch(Nanos step);
@@ -99,6 +101,9 @@ class Statistics {
   bool first_round_ = true;
   double steering_limit_ppm_ = 0;  // In the last round.
   std::optional<Answered> answered_;
+  HostTime confirmed_{};  // The last conclusive exchange.
+  // The clock's line before the last dropout, until a disruption or a conclusive exchange comes.
+  std::optional<clock::Line> awaits_exchange_;
   std::optional<RawTime> last_sample_;
   PerPath<Nanos> quickest_in_round_{kUnbounded, kUnbounded};
   std::uint64_t contested_until_ = 0;    // A count of rounds.

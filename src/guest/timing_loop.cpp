@@ -165,6 +165,7 @@ void TimingLoop::begin_round() {
   faults_.at(platform::Point::kRoundBegin);
   if (writer_.has_looked()) round_.disruption = Disruption::kNone;  // Otherwise it has yet to be counted.
   nonces_left_ = 0;  // A guest that is restored from a saved state must not use them a second time.
+  circumstances_.has_stragglers = writer_.has_stragglers();
 
   link_ = &links_.acquire();
   region_ = &link_->region();

@@ -22,10 +22,11 @@ struct EpochNote {
   std::uint64_t boot = 0;  // Of the guest.
   std::uint64_t epoch = 0;
   std::uint64_t timescale = 0;
-  std::uint64_t generation = 0;  // A ceiling that names neither this nor the next is rubbish.
-  std::uint64_t former = 0;      // The epoch of the lost files that this one goes on from, or 0.
-  Consent consent;               // That `epoch` may end.
-  std::uint64_t token = 0;       // Names the file without which that consent is void.
+  std::uint64_t generation = 0;    // A ceiling that names neither this nor the next is rubbish.
+  std::uint64_t former = 0;        // The epoch of the lost files that this one goes on from, or 0.
+  Consent consent;                 // That `epoch` may end.
+  std::uint64_t token = 0;         // Names the file without which that consent is void.
+  std::uint64_t ceiling_file = 0;  // Tells that file from a copy.
 
   friend bool operator==(const EpochNote&, const EpochNote&) = default;
 };

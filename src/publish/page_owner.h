@@ -23,6 +23,8 @@ struct Sources {
   Members members;
   // Reads the reference that a region is served from. Only a guest that is a process of the host can.
   std::function<records::Dated(const records::HostStatus&)> reference;
+  bool in_vm = false;
+  bool follows_an_agent = false;  // An earlier one has left its page or its lock.
 };
 
 // The agent's parts of the two files.

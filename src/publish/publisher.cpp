@@ -13,7 +13,7 @@ std::uint64_t epoch_of(const Entry& entry) { return entry.terms.is_set() ? entry
 }  // namespace
 
 Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
-    : faults_(faults), owner_(page, sources) {
+    : faults_(faults), owner_(page, sources), old_pages_(page, owner_.boot()) {
   // So that a missing guard is known before it is needed.
   static_cast<void>(transport::DeadlineStore(transport::kMostAllowed));
   PageOwner::Found found = owner_.find();
@@ -34,6 +34,8 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     replace(found);
   }
   had_time_ = had_time_ || writer_->entry().terms.is_set();
+  if (had_time_ || sources.follows_an_agent) old_pages_.recall();
+  has_stragglers_ = has_stragglers_ || old_pages_.are_in_use();
   note_.token = owner_.keep_token(note_.consent.stands());
   keep_note();
   // A handle that has had a time must not be told that there is none. Until then it reads on as it can.
@@ -50,7 +52,7 @@ void Publisher::replace(PageOwner::Found& found) {
   std::optional<Remains> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
   EpochNote note;
   std::optional<Reach> reach = owner_.end_named(note);
-  ended_.add(owner_.ceiling());
+  const bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
   // The page is then an older copy, which has been written back.
   const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
   if (remains && !outdated) next->page.agent_area = found.files->page.agent_area;
@@ -67,10 +69,27 @@ void Publisher::replace(PageOwner::Found& found) {
   if (reach && reach->consented) earlier_consent_ = reach->epoch;
   const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
   had_time_ = reach || found.is_trace || destroyed || owner_.recalls_a_time(*next);
+  // Nothing tells a process that has lost its whole folder from a new container, which has no old handles.
+  const Sources& sources = owner_.sources();
+  if (!is_watched && had_time_ &&
+      (sources.follows_an_agent || (sources.in_vm && next->claim().boot == boot())))
+    old_pages_.watch({});
   // Only the handles are left of the clock that a consent was given for.
   if (!reach && owner_.token() != 0 && owner_.recalls_a_time(*next))
     note_.consent = {.clock = true, .handles = true};
   start_over(std::move(next), reach);
+}
+
+// For the files that have just been ended. False if neither is left to show who still has them.
+bool Publisher::leave_behind(bool ceiling_is_theirs) {
+  const bool has_page = old_pages_.watch_page();
+  const platform::Descriptor& ceiling = owner_.ceiling();
+  // One that has been deleted cannot be passed on to the next agent, so it is the last resort.
+  const bool has_ceiling =
+      ceiling_is_theirs && ceiling.get() >= 0 && (!has_page || platform::facts_of(ceiling).st_nlink > 0);
+  ended_.add(has_ceiling ? old_pages_.watch(ceiling) : ceiling);
+  if (has_page || has_ceiling) has_stragglers_ = true;
+  return has_page || has_ceiling;
 }
 
 // With no entry to go on from. `reach` is what the clock's folder still shows.
@@ -135,7 +154,7 @@ bool Publisher::mend(const std::filesystem::path& region) {
     const bool claimed = files_->claim().page == files_->notes.header.claim;
     next->page.agent_area = files_->page.agent_area;
     Remains remains = writer_->end();
-    if (owner_.installed(*files_)) ended_.add(owner_.ceiling());
+    if (owner_.installed(*files_)) leave_behind(true);
     note_.token = 0;  // It may have gone with them.
     // Readers of a region that has only been replaced still see its markers.
     if (!stranded_ && !claimed) remains.view.markers.signal = {0};
@@ -145,7 +164,10 @@ bool Publisher::mend(const std::filesystem::path& region) {
     mending.unlock();
   }
   if (!owner_.installed(*files_) && (is_set || !had_time_)) owner_.install(*files_);
-  if (owner_.installed(*files_)) owner_.claim(*files_, is_set);
+  if (owner_.installed(*files_)) {
+    owner_.claim(*files_, is_set);
+    has_stragglers_ = old_pages_.are_in_use();
+  }
   return mended || lost;
 }
 
@@ -181,6 +203,7 @@ void Publisher::keep_note() {
   if (note_.consent.stands() != (note_.token != 0)) note_.token = owner_.keep_token(note_.consent.stands());
   const Entry& entry = writer_->entry();
   note_.boot = owner_.boot();
+  note_.ceiling_file = files_->notes.header.ceiling_file;
   note_.epoch = epoch_of(entry);
   note_.generation = entry.terms.generation;
   note_.timescale = entry.terms.next.timescale;

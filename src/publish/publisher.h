@@ -15,6 +15,7 @@
 
 #include "clock/writer.h"
 #include "publish/ended_ceilings.h"
+#include "publish/old_pages.h"
 #include "publish/page_owner.h"
 
 namespace cotime::clock {
@@ -61,6 +62,9 @@ class Publisher {
   // True once after each new page that goes on from another.
   [[nodiscard]] bool take_handover() { return handed_over_.exchange(false); }
 
+  // Whether a handle may still be on lost files, as of the last mend(). For any thread.
+  [[nodiscard]] bool has_stragglers() const { return has_stragglers_; }
+
   // True once, when mend() has work that should not wait.
   [[nodiscard]] bool take_call_for_mending() { return std::exchange(calls_for_mending_, false); }
 
@@ -73,6 +77,7 @@ class Publisher {
 
  private:
   void replace(PageOwner::Found& found);
+  bool leave_behind(bool ceiling_is_theirs);
   void start_over(MappedFiles next, std::optional<Reach> reach);
   void lift_to_reference(Remains& remains, const Files& next) const;
   void succeed(MappedFiles next, const Remains& remains, bool region_kept);
@@ -83,6 +88,8 @@ class Publisher {
 
   platform::FaultPoints& faults_;
   PageOwner owner_;
+  OldPages old_pages_;
+  std::atomic<bool> has_stragglers_{false};
   std::atomic<bool> handed_over_{false};
   bool had_time_ = false;
   ClockModel inherited_;

@@ -2,6 +2,7 @@
 // from a hostile guest. No word is spare any more.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -37,6 +38,10 @@ struct GuestReport {
   PerPath<PathReport> paths;
   std::array<std::uint64_t, 8> discards{};  // By ptp::Discard.
   SyncReport sync;
+  // For each of `history.recent`: 1 plus the milliseconds before it that no exchange has confirmed. 0 if that
+  // is not known, or does not fit.
+  std::array<std::uint16_t, 4> unconfirmed{};
+  HostTime all_followed{};  // Since then no handle has been on a lost page. The maximum while one may be.
   Vouching vouching;
   std::uint64_t first_agent_id = 0;  // Of the agent with which the counts started.
   // Readers stay SYNCED up to here unaided, while the HostStatus has these two words. 0 if not SYNCED.
@@ -67,6 +72,11 @@ static_assert(sizeof(GuestReport) == 760);
 [[nodiscard]] auto& dropouts_of(Cause cause, auto& report) {
   return cause == Cause::kLostPage ? report.lost_pages
                                    : report.history.by_cause[static_cast<std::size_t>(cause)];
+}
+
+// Whether the paired exchange was quick enough to confirm anything. A slower one would fit an error too.
+[[nodiscard]] inline bool is_conclusive(const GuestReport& report) {
+  return report.round_trip <= 2 * std::min(report.error, kSyncedLimit) + kSyncedLimit;
 }
 
 // A refutation is kept in case the setting is taken back, but is no news to whoever has declared an own one.

@@ -1,7 +1,6 @@
 // What the synchronizer has found, for status and calibration. It is part of the GuestReport.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "base/calibration.h"
@@ -25,9 +24,8 @@ enum class Oscillator : std::uint64_t {
 
 // The words of a GuestReport that say where its clock stood.
 struct LastStanding {
-  HostTime time{};
-  std::int64_t status = 0;
-  HostTime synced_until{};
+  HostTime time{};          // 0 if it had never been set.
+  HostTime synced_until{};  // 0 if it was not SYNCED.
   std::uint64_t epoch = 0;
 };
 
@@ -51,12 +49,11 @@ struct SyncReport {
   // For the next agent, while the clock is unset after a lost page. The rest of the GuestReport is full.
   LastStanding before_loss;
   Nanos since_marker{};  // Also for the next agent, so that its start does not lengthen a planned dropout.
-  std::array<std::uint64_t, 1> spare{};
 
   [[nodiscard]] Calibration to_store() const {
     return {calibration.frequency_ppb, calibration.asymmetry_ns + unused_asymmetry_ns};
   }
 };
-static_assert(sizeof(SyncReport) == 192);
+static_assert(sizeof(SyncReport) == 176);
 
 }  // namespace cotime::records

@@ -24,6 +24,7 @@ struct RecordedGuest {
     report.epoch = kTimescale;
     report.consent_keeper = report.agent_id;
     report.history.numbered(0).length = 100s;
+    report.unconfirmed.fill(1);
   }
 
   [[nodiscard]] RecordedGuest twin() const { return *this; }
@@ -113,8 +114,9 @@ TEST_F(RecordTest, TheTimeBeforeALostPageIsUnknownWithAnAgentOfTheLastRelease) {
     guest.look(106s);
     guest.report.history.numbered(1).length = 2s;
     guest.look(109s);
-    EXPECT_EQ(guest.story(), std::string(is_old ? "good 100, not_watched 101" : "good 100") +
-                                 ", agent_down 105, good 107, not_watched 109");
+    EXPECT_EQ(guest.story(), is_old
+                                 ? "good 100, not_watched 101, agent_down 105, old_page 107, not_watched 109"
+                                 : "good 100, agent_down 105, good 107, not_watched 109");
   }
 }
 
@@ -163,6 +165,35 @@ TEST_F(RecordTest, TheHoldoverBeforeADropoutIsGoodOnceAnExchangeHasConfirmedIt) 
   drop_out(130s, 10s, Cause::kAgentDown);
   look(141s);
   EXPECT_EQ(story(), "good 100, agent_down 130, good 140, not_watched 141");
+}
+
+TEST_F(RecordTest, WhatNoExchangeConfirmedBeforeADropoutIsUnknownButHasNoEventMissing) {
+  drop_out(130s, 10s, Cause::kAgentDown);
+  drop_out(150s, 10s, Cause::kAgentDown);
+  drop_out(170s, kUnbounded);
+  report.unconfirmed = {1, 5001, 0, 2001};
+  look(175s);
+  EXPECT_EQ(story(),
+            "good 100, unconfirmed 125, agent_down 130, unconfirmed 140, agent_down 150, good 160, "
+            "unconfirmed 168, not_watched 170");
+  const Claims claims = claims_of(record);
+  EXPECT_EQ(judge(claims, {126s, 129s}).at(0).verdict, Verdict::kUnknown);
+  EXPECT_THAT(unaccounted(claims, {101s, 129s}), testing::IsEmpty());
+}
+
+TEST_F(RecordTest, AfterALostPageNothingIsGoodUntilEveryHandleHasFollowed) {
+  for (const bool is_watched : {false, true}) {
+    RecordedGuest guest = twin();
+    guest.drop_out(105s, 1s, Cause::kLostPage);
+    guest.report.all_followed = HostTime::max();
+    for (Nanos time = 107s; is_watched && time < 120s; time += 1s) guest.look(time);
+    guest.drop_out(120s, 1s);
+    guest.report.all_followed = HostTime{130s};
+    guest.look(140s);
+    EXPECT_EQ(guest.story(),
+              "good 100, lost_page 105, old_page 106, marker 120, old_page 121, good 130, not_watched 140");
+    EXPECT_EQ(guest.record.size(), 6);
+  }
 }
 
 TEST_F(RecordTest, ARevertToASnapshotLeavesThePastAsItWas) {

@@ -82,7 +82,8 @@ TEST_F(StatusChangesTest, ANewAgentLogsWhatItsFirstRoundFinds) {
 
 TEST_F(StatusChangesTest, APageThatWasLostWithNoAgentIsOneDropoutAndNoReturnBeforeIt) {
   changes = StatusChanges(round.report);
-  round.report.sync.before_loss.status = std::exchange(round.report.status, 0);
+  round.report.status = 0;
+  round.report.sync.before_loss.synced_until = host_time(1);
   EXPECT_THAT(step(), ElementsAre("UNSYNCED agent_started"));
   round.report.sync.before_loss = {};
   round.report.status = 1;

@@ -10,7 +10,6 @@ from itertools import pairwise
 
 import pytest
 from counter_file import CounterFile
-from known_bug import known_bug, the_bug
 from plant import Plant
 from rig import PREFIX, SOURCE, WITH_BINDING, cotime, wait_for
 
@@ -75,7 +74,10 @@ def test_the_host_and_the_guest_say_good_bad_and_unknown_alike(press):
     press.on_host("mark", "press")
     after = good_moment(*places)
     for place in places:
-        assert story(before, after, *place) == [("good", None), ("bad", "marker"), ("good", None)]
+        told = story(before, after, *place)
+        if told[1:2] == [("unknown", "unconfirmed")]:  # The last round had no quick exchange.
+            del told[1]
+        assert told == [("good", None), ("bad", "marker"), ("good", None)]
         assert story(before - 7200 * SECOND, before - 3600 * SECOND, *place) == [("unknown", "no_record")]
         assert story(after + 3600 * SECOND, after + 7200 * SECOND, *place) == [("unknown", "future")]
         assert audit(after, after + 3600 * SECOND, *place)["verdict"] == "unknown"
@@ -177,46 +179,79 @@ def test_a_question_that_makes_no_sense_is_refused(tmp_path):
     assert "no_record" in cotime("audit", "--state", tmp_path, "--since", "1h", expect=3).stdout
 
 
-@known_bug("audit-misses-a-late-follower")
-def test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good(press):
+def test_a_guest_whose_agent_is_dead_is_listed_until_it_is_seen_to_leave(press):
+    def verdicts():
+        since = text_of(good_moment((*state, "lathe")))
+        result = subprocess.run([PREFIX / "bin/cotime", "audit", *state, "--since", since, "--until", since,
+                                 "--json"], stdout=subprocess.PIPE, check=False)
+        return {guest["guest"]: guest["verdict"] for guest in json.loads(result.stdout)["guests"]}
+
+    state = "--state", press.folder / "host"
+    press.boot("lathe")
+    wait_for(lambda: press.in_guest("press", "now")["holdover_margin_ns"] > 7 * SECOND, 60, "margin")
+    good_moment(places_of(press)[1])
+    press.kill(press.agents["press"])
+    assert verdicts()["press"] != "good"
+    (press.regions / "guest-press").unlink()
+    wait_for(lambda: verdicts() == {"lathe": "good"}, 60, "departure")
+
+
+@pytest.mark.parametrize("lost", ["page", "ceiling", "region", "page with no agent", "both with no agent"])
+def test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good(press, lost):
+    def cause_now():
+        now = time.time_ns()
+        return story(now, now, *host)[0][1]
+
     program = """
 import cotime, sys, time
 clock = cotime.Clock(sys.argv[1])
 while True:
-    print(int(clock.now().status is cotime.Status.SYNCED), time.time_ns(), flush=True)
+    print(time.time_ns(), int(clock.now().status is cotime.Status.SYNCED), flush=True)
     input()
 """
     host = places_of(press)[0]
-    application = press.start(sys.executable, "-c", program, press.clock("press"), env=WITH_BINDING,
+    page, ceiling = press.clock("press"), press.folder / "press.clock.ceiling"
+    application = press.start(sys.executable, "-c", program, page, env=WITH_BINDING,
                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
-    assert application.stdout.readline().startswith(b"1 ")
-    press.clock("press").unlink()
-    wait_for(press.clock("press").exists, 20, "new page")
-    good_moment(host)
+    assert application.stdout.readline()
+    if "no agent" in lost:
+        press.kill(press.agents["press"])
+    for file in {"page": [page], "ceiling": [ceiling], "region": [press.regions / "guest-press"],
+                 "both": [page, ceiling]}[lost.split()[0]]:
+        file.unlink()
+    if "no agent" in lost:
+        press.start_agent("press")
+    wait_for(lambda: cause_now() == "old_page", 60, "new page")
+    press.kill(press.agents["press"])
+    press.start_agent("press")
+    wait_for(lambda: cause_now() == "old_page", 60, "next agent")
+
     application.stdin.write(b"\n")
-    synced, moment = map(int, application.stdout.readline().split())
+    moment, synced = map(int, application.stdout.readline().split())
+    if "both" in lost:  # Only the operator can tell that nobody has them.
+        press.kill(press.agents["press"])
+        [stand_in] = press.folder.glob("press.clock.old-*")
+        stand_in.unlink()
+        press.start_agent("press")
     good_moment(host)
-    verdict = audit(moment, moment, *host)["verdict"]
-    with the_bug():
-        assert synced or verdict != "good"
+    assert not synced and audit(moment, moment, *host)["verdict"] != "good"
+    assert not list(press.folder.glob("press.clock.old-*"))
 
 
-@known_bug("audit-misses-a-jump-before-a-marker")
 def test_a_jump_that_a_marker_hides_from_the_next_exchange_is_not_called_good(plant):
     plant.start_daemon()
     plant.boot("bystander")
     counter = CounterFile(plant.folder / "counter", plant.clock("bystander"))
     plant.boot("press", *counter.flags, "--oscillator", "shared")
-    guest = places_of(plant)[-1]
+    places = places_of(plant)[1:]
     wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 7 * SECOND, 60, "margin")
-    good_moment(guest)
+    good_moment(*places)
     plant.kill(plant.daemon)
     counter.jump(20_000)
     wrong = time.time_ns()
     wait_for(lambda: plant.in_guest("press", "status")["since_last_sample_ns"] > SECOND, 20, "outage")
     plant.on_host("mark", "press")
     plant.start_daemon()
-    good_moment(guest)
-    verdict = audit(wrong, wrong, *guest)["verdict"]
-    with the_bug():
-        assert verdict != "good"
+    good_moment(*places)
+    for place in places:
+        assert audit(wrong, wrong, *place)["verdict"] != "good"

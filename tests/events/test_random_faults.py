@@ -1,4 +1,4 @@
-"""Under random faults, `cotime audit` is held against all that an application read."""
+"""Under random faults, `cotime audit` is held against all that a busy and a slow application read."""
 
 import bisect
 import os
@@ -15,19 +15,16 @@ from stolen_time import stolen_seconds, unless_time_was_stolen
 from test_audit import audit, good_moment, second_host
 
 # For each reading: the system clock before and after it, and whether it was SYNCED and right.
-# One that follows a lost page is not SYNCED for a loss that came at any time since the reading before.
 APPLICATION = """
 import cotime, struct, sys, time
 clock, record = cotime.Clock(sys.argv[1]), open(sys.argv[2], "ab", buffering=0)
-epoch = None
 while True:
     before, earliest = time.time_ns(), time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     now = clock.now()
     latest, after = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW), time.time_ns()
     clean = int(now.status) == 2 and earliest - now.error_ns <= now.time_ns <= latest + now.error_ns
-    record.write(struct.pack("qqq", before if epoch in (None, now.epoch) else last, after, clean))
-    epoch, last = now.epoch, before
-    time.sleep(0.0003)
+    record.write(struct.pack("qqq", before, after, clean))
+    time.sleep(float(sys.argv[3]))
 """
 MARGIN_S = 1
 
@@ -52,8 +49,9 @@ class Faults:
 
     def boot(self):
         self.host.boot("press")
-        self.application = self.host.start(sys.executable, "-c", APPLICATION, self.host.clock("press"),
-                                           self.readings, env=WITH_BINDING)
+        self.applications = [self.host.start(sys.executable, "-c", APPLICATION, self.host.clock("press"),
+                                             self.readings, rest, env=WITH_BINDING)
+                             for rest in ("0.0003", "0.7")]
 
     def start_daemon(self):
         self.host.start_daemon(state=self.states[self.host])
@@ -95,6 +93,13 @@ class Faults:
         self.counter.jump(self.draw.choice([-20_000, 20_000]))
         time.sleep(0.2)
 
+    def hide_a_jump(self):
+        def jump_and_hide():
+            self.jump_unmarked()
+            self.draw.choice([self.mark, self.lose_file, self.lose_file_with_no_agent])()
+
+        self.hang(self.host.daemon, jump_and_hide)
+
     def mark_often(self):
         for _ in range(8):
             self.mark()
@@ -119,7 +124,8 @@ class Faults:
         self.kill_agent(leave)
 
     def reboot(self, meanwhile=lambda: None):
-        self.host.kill(self.application)
+        for application in self.applications:
+            self.host.kill(application)
         self.host.kill(self.host.agents["press"])
         off = time.time_ns()
         for file in self.host.folder.glob("press.clock*"):
@@ -152,7 +158,7 @@ class Faults:
 # The guest is watched throughout these, since its counts outlast them.
 OUTAGES = [Faults.mark, Faults.pause, Faults.hang_agent, Faults.hang_daemon, Faults.kill_agent,
            Faults.kill_daemon, Faults.jump_unmarked]
-LOSSES = [Faults.mark_often, Faults.lose_file, Faults.lose_file_with_no_agent,
+LOSSES = [Faults.mark_often, Faults.lose_file, Faults.lose_file_with_no_agent, Faults.hide_a_jump,
           Faults.lose_file_with_no_daemon, Faults.move, Faults.reboot, Faults.cut_power]
 
 
@@ -187,8 +193,9 @@ def test_good_is_said_of_no_other_reading_than_a_clean_one_and_of_nearly_all_tho
         time.sleep(draw.choice([0, 0.3, 1, 2]))
     until = good_moment(*places)
     stolen = stolen_seconds(os.sched_getaffinity(0)) - stolen
-    assert faults.application.poll() is None
-    plant.kill(faults.application)
+    for application in faults.applications:
+        assert application.poll() is None
+        plant.kill(application)
 
     readings = [reading for reading in struct.iter_unpack("qqq", faults.readings.read_bytes())
                 if since <= reading[0] and reading[1] <= until]

@@ -67,6 +67,21 @@ TEST_F(StatisticsTest, SaysHowLongSyncedLastsAndNeverLonger) {
   EXPECT_EQ(report.synced_until, HostTime{});
 }
 
+TEST_F(StatisticsTest, OnlyAnExchangeThatFindsTheOldLineRightConfirmsTheTimeBeforeADropout) {
+  unanswered(model_at(1s, Status::kHoldover));
+  EXPECT_NEAR(report.unconfirmed[1], 501, 1);
+  answered(model_at(60s));
+  EXPECT_EQ(report.unconfirmed[1], 1);
+
+  answered(model_at(120s, Status::kSynced, 20us));  // Within the bound, which has grown to 60 us.
+  EXPECT_NEAR(report.unconfirmed[2], 501, 1);
+
+  unanswered(model_at(121s, Status::kHoldover, 20us));
+  unanswered(model_at(122s, Status::kHoldover, 20us), {.disruption = Disruption::kMarker});
+  answered(model_at(123s, Status::kSynced, 20us));
+  EXPECT_NEAR(report.unconfirmed[3], 501, 1);
+}
+
 TEST_F(StatisticsTest, ADropoutLastsUntilReadersGetTheModelThatEndsIt) {
   answered(model_at(100ms), {.in_force = RawTime{550ms}});
   ASSERT_EQ(report.dropouts, 1U);

@@ -164,12 +164,12 @@ def test_every_mix_sees_a_pause_and_keeps_what_was_stored(first, then, order, ro
 
 def test_a_guest_of_the_last_release_is_called_good_only_with_grounds(roots, start, regions, shared):
     """Its agent dates a page that was lost in its absence by its own return."""
-    def verdict(moment=None):
+    def verdict(moment=None, key="verdict"):
         moment = moment or datetime.now(UTC).isoformat()
         command = [roots["new"] / "usr/bin/cotime", "audit", "press", "--state", shared / "host", "--json",
                    "--since", moment, "--until", moment]
         result = subprocess.run(command, env=plant.environment("new"), stdout=subprocess.PIPE, check=False)
-        return json.loads(result.stdout)["verdict"]
+        return json.loads(result.stdout)["guests"][0]["stretches"][0][key]
 
     plant = MixedPlant(roots, start, regions, shared, "old")
     plant.install("host", "new")
@@ -182,5 +182,5 @@ def test_a_guest_of_the_last_release_is_called_good_only_with_grounds(roots, sta
     without_a_page = datetime.now(UTC).isoformat()
     application.process.kill()
     plant.install("press", "old")
-    wait_for(lambda: verdict() == "good", 30, "good moment")
+    wait_for(lambda: verdict(key="cause") == "old_page", 30, "record of its next SYNCED")
     assert verdict(without_a_page) != "good"

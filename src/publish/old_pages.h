@@ -1,0 +1,39 @@
+// Tells whether a handle may still be on lost files. Its next reading is not SYNCED, whenever it comes.
+//
+// A mapping keeps its file open, and the kernel grants a write lease only to a file's one opener. So no
+// reader has to help. Each lost file is linked beside the page until it is free, for the next agent. An empty
+// file stands for one that cannot be linked, and an agent that finds only that never learns of its end.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "platform/descriptor.h"
+
+namespace cotime::clock {
+
+class OldPages {
+ public:
+  OldPages(const std::filesystem::path& page, std::uint64_t boot);
+
+  // Takes up what earlier agents of this boot were watching.
+  void recall();
+
+  // Watches the page at the path, unless it is a copy or is destroyed. False if it is.
+  bool watch_page();
+  // Gives the descriptor by which alone the agent may go on mapping the file. A closed one is never free.
+  const platform::Descriptor& watch(const platform::Descriptor& file);
+
+  // Forgets those that nobody has open. The caller has let go of them, and they have lost their own names.
+  [[nodiscard]] bool are_in_use();
+
+ private:
+  void keep_names() const;
+
+  std::filesystem::path page_;
+  std::string prefix_;                                 // A name is this and the inode.
+  std::map<std::string, platform::Descriptor> files_;  // Closed where the kernel cannot be asked.
+};
+
+}  // namespace cotime::clock
