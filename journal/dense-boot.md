@@ -63,3 +63,34 @@ Four gain little more, and would make a herd of a host of 256. In a noisier run 
 |---|---|---|---|
 | lingering | 256 on 4, CPU, % | 36 to 42 | 43 to 50 |
 | the relief at the end of a turn | 896 on 7, CPU, % | 109 to 124 | 120 to 132 |
+| the calls | `goal-own/loops/busy`, guests of 24 that were never SYNCED | 0, 0, 0 | 19, 20 |
+| scattered answers to calls | tests/host/test_real_time_loops.py, once | passes | one case is not SYNCED in 3 s |
+| the head start | `goal-own/loops/busy`, a restart, s | 0.55, 0.75, 1.04 | 0.55, 1.03, 1.59, and one run had a dropout |
+| the mover | a crash under a task that never yields, once | ends within 0.4 s | does not |
+| the loan to the main thread | its test of trapped responders, twice | passes | passes |
+
+So none was deleted. The head start's gain is within the noise. The loan's test [failed only 6 times in 20](bugs/responder-returns-under-a-real-time-task.md) before there was a loan, so two passes say little.
+
+## In the benchmark
+
+The builds ran in turn, three times each. On 8 cores the benchmark's watcher had none to spare. *After* is e3ad44a, or nearly so, and has other changes too.
+
+| | | boot, s | CPU, % | the daemon's part | runs with a dropout |
+|---|---|---|---|---|---|
+| `goal/1024/on-8` | 0.5.0 | 2.78, 3.58, 2.92 | 128, 138, 157 | 31, 33, 37 | 0 |
+| | before, f04ba87 | 1.92, 1.96, 2.29 | 157, 136, 148 | 49, 44, 48 | 0 |
+| | after | 1.71, 1.76, 2.05 | 136, 129, 138 | 34, 30, 33 | 0 |
+| `goal/1024/on-4` | before | 4.11, 6.70, 5.30 | 193, 195, 185 | 74, 74, 72 | 1 |
+| | after | 3.66, 3.69, 2.90 | 205, 194, 206 | 71, 65, 66 | 0 |
+| 1,024 own on 4, by `trial.py` | before | 3.88, 5.58, 7.41 | | | 2, of 10 and 17 guests |
+| | after | 3.46, 3.18, 4.12 | | | 0 |
+
+On 4 cores the CPU figure rose. We take the cause to be the last first saves, which now fall inside the measurement. The worst error there was 483, 245 and 308 ns, against 204, 309 and 264.
+
+## What limits it now
+
+**A boot of 1,024 on 4 cores still often takes over 3 s.** That allows 11.7 ms a guest, and a guest takes 9 to 12, with 2 to 3 more in the daemon. The [start itself](crowds-boot.md) is as flat as it was.
+
+**Settled agents take about 100% of a core,** or 120 µs for each of their 8,192 rounds a second. A quarter of that is waiting for replies, and a fifth is their other threads. 65% needs fewer rounds.
+
+**A margin is finite.** In the trials with the disk work put off, the longest gaps on 4 cores were 0.4 to 0.8 s, where an own oscillator has 1.2 to 1.9. A host that is twice as slow could still outlast that.

@@ -10,7 +10,7 @@ Both releases had each goal's own weight and priority. Every host but the 512 ha
 ### What went wrong in them
 
 - **1,024 guests had dropouts in their boot.** At 0836fba, two runs of three on 4 cores had them: three and five, in seconds 2 to 4. Commit 00137aa was meant to end that on 8 cores.
-  With it, four came in one run on 4 cores, and one with own oscillators on 8. [The bug](bugs/dense-boot-outlasts-a-young-margin.md) is open.
+  With it, four came in one run on 4 cores, and one with own oscillators on 8. [The bug](bugs/dense-boot-outlasts-a-young-margin.md) was fixed later.
 - 0.5.0 never finished a boot of 1,024 on 4 cores. In its three runs, 20, 13 and 3 of its programs ended early. We did not keep their logs.
 - **Four long runs of `24/on-4` have no time for the pause.** We had let that host and `24/on-2` share one spare core. The same line would come from a guest that stayed out for 10 s, so we [ran it again](#the-missing-pauses).
 - The crash that comes [a second late](plant-load.md) is still there, in two of our six runs, and another was 327 ms late. None of 0.5.0's six was over 30 ms late. So one run had only 1.71 crashes a second.

@@ -40,6 +40,9 @@ pid_t start_agent(bool timing_thread_hangs = false) {
 }
 
 int fatal_signal(pid_t agent) {
+  siginfo_t ended{};
+  ::waitid(P_PID, static_cast<id_t>(agent), &ended, WEXITED | WNOWAIT);
+  ::kill(-agent, SIGKILL);  // A watchdog that was stopped at its birth would hold the test's output for ever.
   int status = 0;
   ::waitpid(agent, &status, 0);
   return WTERMSIG(status);
