@@ -51,7 +51,7 @@ class RateLimit {
 class RoundCredit {
  public:
   [[nodiscard]] bool spend(std::int64_t booking) {
-    if (std::exchange(booking_, booking) != booking) left_ = rounds::Burst::kExchanges;
+    if (std::exchange(booking_, booking) != booking) left_ = rounds::Burst::kMostExchanges;
     if (left_ == 0) return false;
     --left_;
     return true;

@@ -27,7 +27,8 @@ class GuestRun {
         host_{.timescale = kVirtualTimescale,
               .phase = rounds::phase_of(static_cast<std::uint16_t>(guest + 1)),
               .least_period = rounds::least_period(scenario.guests.size()),
-              .reference_on_tsc = 1},
+              .reference_on_tsc = 1,
+              .extra_on_ring = rounds::Burst::kMostExtra},
         assurances_(
             guest::vouch({.oscillator = settings_.oscillator}, scenario.guests.at(guest).launch(), host_)
                 .assurances) {
