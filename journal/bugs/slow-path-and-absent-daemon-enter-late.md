@@ -17,4 +17,7 @@ The other seeds were not cut down.
 
 It was undone. [Other such rules](lucky-path-enters-late.md) failed in the same way.
 
+[Longer rounds](../longer-rounds.md) change nothing, since this path is steady: 40 hosts have 51 late recoveries and 59 dropouts either way. A trial of one second in pieces leaves 45.
+Entering whenever 1 µs is proved leaves none that the checker calls late, with 1,251 dropouts. By our reckoning the margin here never reaches 300 ms, so no rule can ride out the longest gaps.
+
 **Test.** `test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away`, in tests/sim/virtual/test_fleet.py, is expected to fail.
