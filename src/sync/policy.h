@@ -7,7 +7,7 @@
 //   3. It enters SYNCED when its holdover margin is long enough (lock_detector.h).
 //   4. Once SYNCED, no model brings the end of SYNCED forward.
 //   5. It asks for as few rounds as keep the margin long, and for fewer while they go unanswered.
-//   6. It asks for longer rounds where one quick exchange is worth much.
+//      It asks for longer rounds where one quick exchange is worth much.
 #pragma once
 
 #include <cstdint>

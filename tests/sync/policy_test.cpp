@@ -66,7 +66,7 @@ TEST(Lock, LongerRoundsKeepSyncedWhenQuickExchangesGrowRare) {
     Rig rig(seed);
     rig.world.to_host = rig.world.to_guest = delay(600, 50);
     ASSERT_TRUE(rig.run(5).synced_after);
-    rig.world.to_host = seldom_clean(600, 0.002);
+    rig.world.to_host = seldom_clean(600, 0.001);
     EXPECT_EQ(rig.run(20).dropouts, 0) << "seed " << seed;
   }
 }
