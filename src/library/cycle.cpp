@@ -165,16 +165,22 @@ class Cycle {
     return scale_->along(course, woke);
   }
 
-  // Under the hold, which it keeps unless the wait goes on.
+  // Under the hold, which it keeps unless the wait goes on. Whoever moves the schedule sets the timer by it.
   int claim(const Turn& turn, Punctuality punctuality, TickTimer* timer, cotime_tick& tick) {
     const bool was_paced = paced_.get() != kNone;
     const Prospect ahead = look(punctuality, tick);
     if (ahead.left <= 0) move_on(ahead, tick);
-    if (timer != nullptr && ahead.result == COTIME_UNTRUSTED) set_for_next(*timer);
-    if (ahead.result != COTIME_WAITING) return ahead.result;
+    // The timer is set already, unless this is a later tick than the thread had foreseen.
+    if (ahead.result == COTIME_ON_TIME || ahead.result == COTIME_LATE) {
+      if (timer == nullptr || timer->is_set_for(next_.get())) return ahead.result;
+      set_for_next(*timer);
+      return recheck(tick);
+    }
+    const bool distant = timer != nullptr && set_for_next(*timer) > kNotice;
+    if (ahead.result == COTIME_UNTRUSTED) return COTIME_UNTRUSTED;
     // The timer rang at the pace of an untrusted clock. A loop must not be held up until a distant first
     // tick.
-    if (timer != nullptr && was_paced && turn.rung_for != 0 && set_for_next(*timer) > kNotice) {
+    if (distant && was_paced && turn.rung_for != 0) {
       tick = {.woke = tick.woke};
       return COTIME_UNTRUSTED;
     }

@@ -29,9 +29,13 @@ class TickTimer {
     return rang;
   }
 
+  [[nodiscard]] bool is_set_for(std::int64_t aim) const {
+    return aim_.load(std::memory_order_relaxed) == aim;
+  }
+
   // For a tick that is `left` away. `aim` names it, so that a spin sets the timer only once.
   void set(std::int64_t aim, Nanos left) {
-    if (aim_.load(std::memory_order_relaxed) == aim || !hold_.try_take()) return;
+    if (is_set_for(aim) || !hold_.try_take()) return;
     aim_.store(aim, std::memory_order_relaxed);
     const RawTime now = reader_.counter().now();
     const Nanos span = left - left / kSteering - answers_.lead(period_, Punctuality::kExact, now);

@@ -2,6 +2,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
 #include <csignal>
@@ -11,6 +12,19 @@
 #include "base/kernel_clocks.h"
 #include "clock/confinement.h"
 #include "clock/rig.h"
+
+namespace {
+// Runs once, where a thread that has set a timer may lose its CPU.
+constinit thread_local const std::function<void()>* after_setting_a_timer = nullptr;
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.
+extern "C" [[gnu::visibility("default")]] int timerfd_settime(int timer, int flags, const itimerspec* when,
+                                                              itimerspec* old) noexcept {
+  const auto result = static_cast<int>(::syscall(SYS_timerfd_settime, timer, flags, when, old));
+  if (const auto* const event = std::exchange(after_setting_a_timer, nullptr)) (*event)();
+  return result;
+}
 
 namespace cotime::clock {
 namespace {
@@ -357,6 +371,13 @@ struct CycleInALoop : Cycle {
   }
 
   void advance_to(Nanos time) { rig.advance(time - Nanos{now(clock).time_ns}); }
+
+  int wait_held_up_by(const std::function<void()>& event) {
+    after_setting_a_timer = &event;
+    const int result = std::get<0>(wait());
+    EXPECT_EQ(std::exchange(after_setting_a_timer, nullptr), nullptr);
+    return result;
+  }
 };
 
 TEST_F(CycleInALoop, RingsBeforeEachTickWhoeverTookTheLast) {
@@ -382,6 +403,39 @@ TEST_F(CycleInALoop, RingsOnceAPeriodWhileUntrustedAndHoldsUpNoLoopAfterwards) {
   EXPECT_EQ(minutes_to_ring(), 40);
   advance_to(12h);
   EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_ON_TIME);
+}
+
+TEST_F(CycleInALoop, DoesNotRingForATickThatCameDueWithinTheLastWait) {
+  ASSERT_EQ(minutes_to_ring(), 40);
+  advance_to(11h + 59min);
+  EXPECT_EQ(wait_held_up_by([&] { advance_to(12h); }), COTIME_ON_TIME);
+  EXPECT_EQ(Nanos{tick.deadline_ns}, 12h);
+  EXPECT_EQ(minutes_to_ring(), 60);
+}
+
+TEST_F(CycleInALoop, CountsTheTimeThatSettingTheTimerAgainTakes) {
+  ASSERT_EQ(minutes_to_ring(), 40);
+  advance_to(11h + 59min);
+  const std::function<void()> slow_call = [&] { rig.advance(10us); };
+  const auto next_tick = [&] {
+    advance_to(12h);
+    after_setting_a_timer = &slow_call;
+  };
+  EXPECT_EQ(wait_held_up_by(next_tick), COTIME_LATE);
+  EXPECT_EQ(Nanos{tick.woke.time_ns - tick.deadline_ns}, 10us);
+}
+
+TEST_F(CycleInALoop, RingsForTheFirstTickOfAScheduleThatABackupStartedAgain) {
+  ASSERT_EQ(minutes_to_ring(), 40);
+  rig.mark();
+  ASSERT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  for (int round = 0; round < 2; ++round, rig.advance(2ms)) rig.resync();
+  cotime_cycle_turn backup{.backup = 1};
+  ASSERT_EQ(cotime_cycle_step(cycle.get(), &backup, &tick), COTIME_WAITING);
+  EXPECT_EQ(minutes_to_ring(), 100);  // The untrusted return used up the tick at 11h.
+  advance_to(12h);
+  EXPECT_EQ(wait(), Given(COTIME_ON_TIME, 12h / 1ms, 0));
 }
 
 TEST(RunningCycle, DrivesAnEventLoopFromAnUnsetClockOn) {
