@@ -35,8 +35,14 @@ Its method is sound: it brackets every call, and shares no code with the product
 | Faults that were due during a slow boot were dropped, with no word | They are dealt late |
 | An observer may be in another epoch for 3 s after any disruption, where the manual says until the clock has a bound | Unchanged |
 
-**The simulator's judge is still wider than the manual.** `Timeline::orphaned` covers every loss with no agent, and `Check::kUnset` lets a confined reader go back to UNSYNCED, which no page allows.
-We did not narrow them. Its live tests draw fresh seeds, so a narrower rule needs a soak first.
+**The simulator's judge is still wider than the manual.** `Timeline::orphaned` covers every loss with no agent. [A patch](../experiments/narrow_judge/without-witness.patch) narrows it, but is not applied.
+Its live tests draw fresh seeds, and its soak had only 26 runs, on 2 cores each: 11 of those tests' draws with a loss near an agent's death, 5 of `lost-files`, and 10 with 42 such losses each.
+None showed any disorder. Two failed in checks that the patch does not touch, and neither was traced or repeated:
+
+- In [one](../experiments/narrow_judge/second-daemon.toml), a second daemon did not end. The regions' folder was replaced 0.25 s after its start, so we guess that it took the new folder.
+- In [the other](../experiments/narrow_judge/slow-recovery.toml), two guests took 3.02 and 3.23 s to be SYNCED. Both came back at 17.3 s, so we guess that the daemon or the machine had stalled.
+
+We also thought that `Check::kUnset` lets a confined reader go back to UNSYNCED. It does not: that is `Check::kOrder`, which no loss excuses. It only lets a reader that never had a time stay without one.
 
 ## Fuzzers
 
@@ -59,7 +65,7 @@ Every host was full, and `packaged`. The first six runs were on `6218a23` or jus
 | run | cores | readings, millions | faults | worst error while SYNCED | slowest recovery | alarms |
 |---|---|---|---|---|---|---|
 | `ordinary-24`, seed 1 | 8 | 72 | | 202 ns | 1.17 s | 1 false |
-| `ordinary-512`, records on a disk | 8 | 98 | 16 | 321 ns | 9.64 s | 357. Those that we traced were the rig's; 145 of `audit_knows` were not traced |
+| `ordinary-512`, records on a disk | 8 | 98 | 16 | 321 ns | 9.64 s | 357. Those that we traced were the rig's; 145 of `audit_knows` were not traced. 141 of those say `not_watched`. The disk may be the cause, since all 512 agents warned that they could not write their event logs |
 | `ordinary-512`, with a boot of 51 s | 8 | 98 | 7 | 253 ns | 6.99 s | 1,195. Those that we traced were false |
 | `any-fault-24`, seed 1 | 4 | 81 | 33 | 230 ns | 2.47 s | 12 of `cycle_descriptor` |
 | `any-fault-24`, seed 2 | 4 | 79 | 40 | 297 ns | 2.01 s | 16 of `cycle_descriptor`; 1 false |
@@ -71,7 +77,7 @@ No reading lay outside its bound or went back within an epoch, and no acknowledg
 
 - **With 64 busy guests to a core, an agent can take 3 to 5 s to start.** That happened in 13 of 568 starts. In those that we looked at, SYNCED came within 0.6 s of the page. We guess that each hand-off to a thread or a child costs a lap of the scheduler.
   Such agents also warn that a sound disk has timed out. One guest dropped out 0.6 s after it had entered SYNCED, as it got no CPU for that long.
-- **A cycle on UTC made its descriptor readable up to a period early,** so the wait held up the loop for 5 to 18 ms. It is not traced. No tick was early.
+- **A cycle made its descriptor readable up to a period early,** so the wait held up the loop for 5 to 18 ms. That is [fixed](bugs/descriptor-rings-for-a-tick-already-given.md), and one more run of that seed had no alarm.
 - **`cotime mark NAME` took 0.75 s of CPU beside 5,900 processes.** 128 calls at once took 85 s, and 110 calls said that they had run out of time. So the large host uses `--all`.
 
 ## False alarms, and what was changed for them
