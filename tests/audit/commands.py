@@ -116,13 +116,8 @@ def judge_good(guest, at, until, said):
             read = any(min(s.until, until) - max(s.at, at) > UNSEEN for s in guest.seen_by.get(thread, []))
             if gap.at < at and until < gap.until and not read:
                 continue
-            when = max(at, gap.at)
-            since = max((last for last, each in guest.leavings[thread] if each.at == gap.at), default=gap.at)
-            if guest.cut_off(when) or touched(guest.timeline.lost_files, since, when):
-                guest.known["audit-misses-a-late-follower"] += 1
-            else:
-                what = f"{said}, but {thread} was not SYNCED from {gap.at:.4f} to {gap.until:.4f} s"
-                guest.check("audit_good", False, when, what)
+            what = f"{said}, but {thread} was not SYNCED from {gap.at:.4f} to {gap.until:.4f} s"
+            guest.check("audit_good", False, max(at, gap.at), what)
 
 
 def judge(guest, scenario):

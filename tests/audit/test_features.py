@@ -113,6 +113,7 @@ def test_the_hosts_source(judge, at, source, broken):
     (1, 20.01, "good", 0, [], "audit_good"),
     (21.99, 30, "good", 0, [event("disk", 25, side="host", fault="rolled_back")], "audit_good"),
     (20.5, 21.1, "good", 0, [], "audit_good"),
+    (20.5, 21.1, "good", 0, [event("delete", 20, what="page")], "audit_good"),
     (20.51, 20.59, "good", 0, [], None),
     (1, 19.99, "good", 1, [], "audit_answers"),
     (19.6, 22.4, "bad", 1, [], None),
