@@ -99,3 +99,31 @@ Another reader, who ran nothing, judged what came after 1576a59, and two files t
 | An assumption that the agent may make a mount | Kept, and narrowed to the unprivileged owner that its proof covers |
 | `tests/clock/histories_test.cpp`: an idle handle may fall once for each consent that it has not met, where it could fall once in all | Looser, and accepted. The old rule was wrong, as history 500,431 shows. Each fall still needs a new epoch |
 | `tests/packaging/test_unit_bugs.py`: three marks are off, and the test of a refused start waits for `failed` before it stops the unit | Accepted. A new case checks what a stop in mid-try leaves |
+
+## The changes after 96a5feb
+
+A third reader judged these. The tests with emulated VMs were read and not run.
+
+| change | verdict |
+|---|---|
+| `waits`: the 1 ms counts from the start of the reading before the call | Looser by that reading's width, and accepted. A reading may sample its count of disruptions anywhere in that width, so the old rule blamed a correct wait |
+| `recovery_3s`: a light guest's reader may be silent for 1 s, not 0.5 s | Accepted, though it was set after a failing run. Only the new run of 512 has such guests, and every reading that is not SYNCED still counts. That run cannot show a read that blocks for under 1 s |
+| `calibration_used`: a save that began after the kill is not owed | Accepted. It may be the new agent's own, and only the new runs use the rule |
+| `order_across_epochs` excuses only the losses that leave no witness | Stricter |
+| `audit_good` still excused a late follower after that bug was fixed | The excuse is taken out, with a case that failed before. No live run has been judged without it |
+| The disk that is plugged in during a rescan is restored before its driver | Accepted. The old scene no longer rescans, so it would have passed whatever the script did |
+| Three tests of a young margin in a crowd get it by a pause | Accepted. A boot no longer gives one, and their limits are the same |
+| A booking pays for 24 requests on the ring, not 9 | Still an exact count. It is the product that allows more |
+| The story around a marker may have an `unconfirmed` stretch | Looser, since that stretch has no limit here. Accepted: it must still start good, and the test of random faults limits how much is unknown |
+| After a 0.5.0 agent's lost page, the tests expect `old_page` in place of good | Stricter |
+| `History.ASaveOfAnEarlierReleaseOutlastsAFailedOneOfThis` is deleted, with its mark | The bug is not fixed. It lies in the agents of 0.4.0 and before, to which there is no way back, and the changelog says so |
+
+The other marks that went:
+
+| bug | fixed? |
+|---|---|
+| `audit-misses-a-late-follower`, `audit-misses-a-jump-before-a-marker` | Yes. Their tests now have five losses, and ask the host too |
+| `restore-during-the-mount-hangs` | Yes, by its cause: the script no longer flushes |
+| `rescan-brings-back-removed-devices` | Yes. Where a rescan might bring one back, the script asks for a reboot, and the guest has no clock until then |
+| `dense-boot-outlasts-a-young-margin` | For a boot, with the test's load and limit unchanged. After a pause, a guest in a crowd still enters with a young margin |
+| `lucky-path-enters-late` | For the test's seeds, which now allow no breach. The path is random, so that shows it to be rarer and not impossible |
