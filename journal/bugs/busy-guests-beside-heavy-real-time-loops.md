@@ -1,4 +1,4 @@
-# Busy guests beside real-time loops of 80% or more are late, and drop out
+# Busy guests are late beside real-time loops of 80% or more, or at 64 to a core
 
 **Found by** the author of the [real-time responders](../real-time-responders.md). **Open.**
 
@@ -19,3 +19,25 @@ The weight is not always enough. With loops at 80% on a very busy VM, three runs
 [Fewer calls and longer ones](../hold-ups.md#what-lost) did no better.
 
 **Test.** tests/sim/live/test_crushed_hosts.py is expected to fail. A wrong reading there is a plain failure.
+
+## With 64 busy guests to a core, an agent starts late
+
+**Found by** [the check before the release](../release-check.md). With 512 busy guests on 8 cores and no real-time priority, 13 of 568 starts missed the 3 s, the worst with 4.84 s. No reading was wrong.
+Such agents also warn that a sound disk has timed out, since that limit counts time in which the writer waits for a core.
+
+**Cause.** Here too a program gets too little CPU time to load. The check gives the daemon its unit's weight, but not the agent, which so has half of its guest's share. The unit would give it nearly all.
+`experiments/agent_start/dense_start.py` starts 16 agents at once on two cores of a busy VM, with no daemon. It stands in for the weight by giving each loop nice 19 within its guest. The runs took turns.
+
+| guests to a core | weight | the slowest start of each run, s | the median, s | the main thread's median wait for a core, s |
+|---|---|---|---|---|
+| 64 | no | 4.24, 6.91, 2.02, 2.32 | 1.77, 3.57, 1.52, 1.55 | 1.04, 1.18, 1.09, 1.24 |
+| 64 | yes | 3.69, 3.84, 1.04, 1.51 | 1.28, 1.09, 0.92, 1.12 | 0.99, 0.74, 0.61, 0.73 |
+| 256 | no | 12.35, 15.33 | 9.50, 15.33 | 5.14, 5.28 |
+| 256 | yes | 4.15, 6.70 | 3.58, 5.03 | 2.35, 4.02 |
+
+So the weight helps, and is not enough. The main thread used 8 to 16 ms, in 8 to 21 turns. At 64 to a core it never waited over 1.5 s for a core.
+The rest of a slow start is sleep, or the delay of the measuring script, which shared the cores. We did not trace whether it sleeps for its own threads or for a lock that a starved neighbour holds.
+
+**Not tried.** The start could do without the thread that asks for a priority. Its other hand-offs measure the TSC, or keep a hung disk from stopping it.
+
+**Test.** tests/guest/test_dense_start.py is expected to fail. It has 512 guests on one core, so that it fails every time.
