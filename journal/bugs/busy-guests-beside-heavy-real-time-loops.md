@@ -23,6 +23,7 @@ The weight is not always enough. With loops at 80% on a very busy VM, three runs
 ## With 64 busy guests to a core, an agent starts late
 
 **Found by** [the check before the release](../release-check.md). With 512 busy guests on 8 cores and no real-time priority, 13 of 568 starts missed the 3 s, the worst with 4.84 s. No reading was wrong.
+A [boot of 1,024 on 4 cores](../dense-boot.md) misses them too.
 Such agents also warn that a sound disk has timed out, since that limit counts time in which the writer waits for a core.
 
 **Cause.** Here too a program gets too little CPU time to load. The check gives the daemon its unit's weight, but not the agent, which so has half of its guest's share. The unit would give it nearly all.
