@@ -3,7 +3,366 @@
 Each series ran on a fresh, quiet VM with 32 vCPUs of an AMD EPYC. A commit and release 0.5.0 (ba1bd4e) took turns, three times each, under the former's suite with `--brief --seconds 6`.
 No case that finished had a wrong reading. [The manual](../docs/performance.md) has the latest medians and the targets. [The columns](#the-columns) are explained below.
 
-## The latest series
+## Release 0.6.0, at 3ea7571
+
+In the first series, five hosts ran side by side: `1024/on-8` on 10 cores, `1024/on-4` on 5, the staggered and busy loops on 5, the 256s on 5, and the drawn loops and the 128 on 7. The cores beyond a host's own were for the benchmark's programs. Each 512 then ran alone.
+The VM's CPUs waited for their host for 229, 388 and 1 s in 0.5.0's runs, and for 296, 1 and 1 s in ours. So the third runs are the fairest pair.
+
+In the second series, `peers`, `24/on-8` and `cpu/24` had 9 cores. Each `ferrowind` and the firing had 8. `hidden`, `agent` and `cyclictest` had 4, and `outage`, `holdover`, `utc` and `recovery` had 3. The reads came last, on 23.
+The waits were 54, 3 and 10 s for 0.5.0, and 4, 1 and 9 s for us.
+
+### What went wrong in these
+
+- **1,024 own oscillators on 4 cores had a dropout in every run.** No earlier series had that case, and [the work on dense boots](dense-boot.md) tried its choices on 896. We did not record when the dropouts came, or how many guests had one.
+- A † marks a run in which a killed daemon took over 200 ms to end. It waited for the disk, in `rq_qos_wait` or `__sync_dirty_buffer`. All five hosts shared that disk. Own oscillators then went without a daemon, so those five dropouts say little about 0.5.0.
+- With 1,024 on 4 cores, 23 to 158 of 0.5.0's programs ended early in each run, and 3 did once on 8. That is probably why one figure for CPU is absurd.
+- One crash of `512/crashes` came 0.5 to 1 s late in each of our runs, and once in 0.5.0's. The rate was still 2 a second.
+- Loops at drawn phases were held up over ten times as often as by 0.5.0.
+- `24/on-8` missed its CPU target, which it had met at 0836fba, and `cpu/24` and an agent's start were dearer than before. 0.5.0's were too, so the VM or the neighbours account for some of that. We did not measure what the [longer rounds](longer-rounds.md) add.
+- `cyclictest` had a p99 of 24 to 32 µs beside the other cases, where it has had under 9 alone.
+- There was no time for `512/boot`, though each other 512 begins with the same boot. Nor did we run `paths`, `loops`, `calls`, `commands`, `cpu/256` or LinuxCNC. The latest drawn paths beside 0.5.0 are in [longer-rounds.md](longer-rounds.md).
+
+### Every run
+
+The columns are [as below](#the-columns), and [as at 66629c2](#reads-scenarios-and-firing-at-66629c2). `ferrowind` has shared oscillators, and `own/ferrowind` is on the lane. The new ones are:
+
+- `holdover` has the bound in µs, `utc` the added error in ns, and `bulk` the ns for a stamp. `recovery` has ms after a fault and after the boot.
+- `peers` has: p99 error, ns; ms to sync; CPU, %.
+- `reads/THREADS` has ns for the counter, `clock_gettime`, `cotime_now`, that with UTC, and `cotime_now`'s p99.99.
+- `cyclictest` has, with/without `cotime run`: median and p99 skew, µs; CPU, %. Last come the ms until it is in phase after a pause.
+
+0.5.0:
+
+    512/crashes         0 0 0 1.75 0.899 1.04 173 51.6 101 300 12.1 57.1 2 30.5
+    512/crashes         0 0 0 1.8 0.78 0.992 161 42 106 220 11.9 58.1 1.99 1032
+    512/crashes         0 0 0 1.45 0.787 0.85 168 48.8 99 202 12.4 62 1.99 29.3
+    512/churn           0 0 0 1.4 1.05 1.22 178 89.4 104 268 11.5 50.4 64 114 1.93 0
+    512/churn           0 0 0 1.39 0.883 0.957 182 100 105 293 12 56.2 64 0.691 1.12 0
+    512/churn           0 0 0 1.5 0.777 1.05 182 101 105 248 12 56.4 64 2.27 1.28 0
+    1024/on-8           1 23.1 0 3.82 none none 149 41.8 97 213
+    1024/on-8           0 0 0 3.51 1.17 1.58 172 44.6 96 359
+    1024/on-8           0 0 0 3.08 0.903 1.25 137 35.2 96 166
+    own/1024/on-8       0 0 0 4.23 1.06 1.25 326 80.9 156 257
+    own/1024/on-8       1 7.83 0 4.88 1.3 1.24 354 78.1 163 370 †
+    own/1024/on-8       1 3.37 0 3.88 0.89 0.987 296 77.9 154 180 †
+    1024/on-4           1 51.8 27 none none none 151 50.9 99 414
+    1024/on-4           1 51.3 19 none none none 221 51.5 93 568
+    1024/on-4           1 51.2 35 none none none 145 43.7 102 311
+    own/1024/on-4       3 50.1 23 none none none 309 76.2 169 562
+    own/1024/on-4       3 50.6 39 none none none 267975076334 68 190 480
+    own/1024/on-4       2 49.7 10 none none none 269 64.5 161 547
+    loops/staggered     2 4.28 0 4.23 3.36 7.25 23.4 3.59 108 491 13.2 36344 30.1
+    loops/staggered     2 2.05 0 1.73 1.86 2.32 41.6 6.26 220 513 14 35151 30.2 †
+    loops/staggered     3 5.35 0 3.68 4.96 6.6 40.8 5.82 405 658 9.36 22230 23.8
+    own/loops/staggered 4 9.94 0 4.9 1.53 1.41 43.8 7.1 424 580 18.3 4576 29.5
+    own/loops/staggered 2 3.45 0 2.55 1.41 1.82 44.5 7.05 340 510 23.2 16467 31.8
+    own/loops/staggered 8 9.97 0 4.02 none 2.55 42.9 5.68 436 574 17.1 40193 23.4
+    loops/busy          0 0 0 2.68 1.07 1.09 22.9 5.01 236 440 18.1 3447 30.3
+    loops/busy          0 0 0 3.07 1.03 1.12 24.5 5.19 194 513 21 17679 34.6
+    loops/busy          0 0 0 2.21 1.09 0.996 22.7 4.59 296 546 15.9 25288 25.1
+    own/loops/busy      0 0 0 2.7 0.507 0.443 23.8 4.39 386 380 25 5022 27.3
+    own/loops/busy      1 7.31 0 4.82 0.516 0.605 24.8 4.78 344 459 23.1 30919 31.1 †
+    own/loops/busy      0 0 0 2.25 0.519 0.588 22.5 3.65 372 530 23.7 31807 22.2
+    loops/drawn         0 0 0 2.02 1.79 1.88 21.5 4.38 96 246 3.5 37113 26.6
+    loops/drawn         0 0 0 1.58 1.03 1.42 17.3 4.13 97 335 4.45 34447 28
+    loops/drawn         0 0 0 2.14 1.3 2.21 23.3 4.39 118 359 2.98 34986 19.7 †
+    own/loops/drawn     0 0 0 3.59 1.09 1.52 47.9 6.68 157 338 7.1 15663 29
+    own/loops/drawn     0 0 0 2.13 0.699 0.774 51.5 7.23 140 359 9.46 31546 30.6
+    own/loops/drawn     2 6.83 0 2.7 2.63 1.41 42.4 5.81 140 558 3.14 23617 23.4
+    256/on-4            0 0 0 1.54 0.48 0.571 59.5 14.7 103 186
+    256/on-4            0 0 0 1.5 0.447 0.549 51.9 12.5 92 204 †
+    256/on-4            0 0 0 1.4 0.46 0.482 48.9 11.6 97 131 †
+    own/256/on-4        0 0 0 1.63 0.559 0.58 145 36.3 145 201
+    own/256/on-4        0 0 0 1.77 0.506 0.722 154 39 147 345
+    own/256/on-4        0 0 0 1.36 0.409 0.517 127 31 120 138
+    256/bare            0 0 0 2.25 1.01 1.23 67.5 16.5 98 315
+    256/bare            0 0 0 2.94 1.31 1.16 97.9 20.6 98 285
+    256/bare            0 0 0 1.88 1.16 1.11 52.5 12.3 93 270
+    own/256/bare        0 0 0 2.77 1.25 1.19 147 35.9 151 319
+    own/256/bare        1 6.09 0 2.95 0.953 1.36 158 36.7 155 352 †
+    own/256/bare        0 0 0 1.81 1.18 0.818 125 29.2 141 244
+    128/on-2            0 0 0 1.34 0.828 0.625 52.9 11.9 120 241
+    128/on-2            0 0 0 1.8 0.797 0.584 81.4 14.1 105 273
+    128/on-2            0 0 0 1.26 0.444 0.58 46.1 9.27 82 110
+    own/128/on-2        0 0 0 1.81 0.659 0.661 114 25.5 139 289
+    own/128/on-2        1 11.9 0 2.41 0.515 0.701 118 25.4 130 357 †
+    own/128/on-2        0 0 0 1.25 0.416 0.603 99.7 21.7 138 267
+    24/on-8             0 0 0 0.304 0.189 0.222 7.89 2.94 106 94
+    24/on-8             0 0 0 0.351 0.198 0.231 7.07 2.47 109 90
+    24/on-8             0 0 0 0.377 0.198 0.219 6.89 2.47 89 118
+    own/24/on-8         0 0 0 0.477 0.196 0.223 26 8.89 136 106
+    own/24/on-8         0 0 0 0.442 0.182 0.207 25.4 8.8 138 114
+    own/24/on-8         0 0 0 0.241 0.191 0.282 27.2 9.24 138 127
+    cpu/24              0 0 0 6.88 2.13 74
+    cpu/24              0 0 0 6.68 2.04 80
+    cpu/24              0 0 0 6.65 2.08 76
+    agent               17.6 2.52 10 90.5 82
+    agent               17.9 2.5 10 98 94
+    agent               16.8 2.51 10 97 101
+    own/agent           17.9 2.64 10 115 110
+    own/agent           16.9 2.64 10 116 111
+    own/agent           15.8 2.64 10 118 106
+    ferrowind           0 0 507 107 180 95 231 284
+    ferrowind           0 0 565 105 173 95 231 331
+    ferrowind           0 0 473 105 179 97 219 238
+    own/ferrowind       1 0 5345 117 255 87 223 216
+    own/ferrowind       1 0 5349 143 235 89 231 231
+    own/ferrowind       1 0 5332 121 288 91 219 235
+    own/ferrowind/ring  1 0 5341 135 327 116 239 233
+    own/ferrowind/ring  1 0 5353 139 270 121 243 248
+    own/ferrowind/ring  1 0 5287 131 274 111 239 240
+    hidden              1 0 9490 783 992 135 734236932
+    hidden              1 0 9467 799 1019 127 1457325839
+    hidden              1 0 9561 767 986 139 693727722
+    outage/daemon       30 231 0 0 76 87 296
+    outage/daemon       30 591 0 0 92 105 320
+    outage/daemon       30 562 0 0 94 104 329
+    holdover            30.9
+    holdover            30.4
+    holdover            30.4
+    utc/declared        10
+    utc/declared        6
+    utc/declared        7
+    recovery/own-128    247 439
+    recovery/own-128    251 314
+    recovery/own-128    248 268
+    peers/shared        33 218 5.9
+    peers/shared        44 202 5.4
+    peers/shared        38 196 5.6
+    peers/own           30 210 55.4
+    peers/own           42 200 54.3
+    peers/own           34 201 56
+    peers/chrony-plain  622 258 64.4
+    peers/chrony-plain  725 257 61.1
+    peers/chrony-plain  650 255 58.7
+    peers/chrony-tuned  313 3281 58
+    peers/chrony-tuned  223 3289 55.5
+    peers/chrony-tuned  250 3299 51.3
+    peers/ptp4l         1156 1796 110
+    peers/ptp4l         18886 1803 110
+    peers/ptp4l         19763 1758 98.8
+    reads/1             23.5 30.8 57.2 248.6 872
+    reads/1             21.6 26.9 41.1 155.5 421
+    reads/1             22.3 29.0 50.8 220.9 461
+    reads/4             22.5 29.3 269.5 589.5 20899
+    reads/4             22.3 29.0 332.8 770.1 24886
+    reads/4             22.8 29.8 359.1 841.3 12343
+    reads/16            22.4 29.3 1180.6 2694.4 52768
+    reads/16            22.5 29.5 1171.2 2744.7 44784
+    reads/16            22.6 29.5 1163.4 2656.0 49011
+    bulk                14.3
+    bulk                14.1
+    bulk                13.7
+    1khz-fifo           0.604/3.44 0.146/99.9 0.312/15.4 0.479/15.1 0.021/18.5 0/30.9
+    1khz-fifo           0.521/3.36 0.542/100 0.229/14.8 0.25/14.3 0/17.9 0/30.3
+    1khz-fifo           0.208/3.43 0.063/100 0.125/17.7 0.125/16.8 1.17/20 1.92/38
+    4khz-fifo           1.35/13.3 0.13/99.9 0.464/53.9 0.385/52 0.068/65.6 0.167/109
+    4khz-fifo           0.26/13.1 0.037/100 0.125/40.6 0.115/39.1 0.026/52.9 0.01/84.7
+    4khz-fifo           0.172/13.2 0.042/100 0.094/39.1 0.135/37.6 0.005/49.3 0.01/78.5
+    stalls-fifo         2.21/3.37 2.77/98.8 2.44/13.8 2.33/14 0.104/17.7 0.042/30.2
+    stalls-fifo         2.73/3.3 1.98/99 2.48/9.97 1.52/9.71 0.042/13.3 0.083/21.1
+    stalls-fifo         1.83/3.21 1.42/99.2 1.67/9.52 1.6/9.31 0/12.8 0/19.4
+
+0.6.0:
+
+    512/crashes         0 0 0 0.562 0.249 0.282 178 49.6 70 153 12.7 62.5 2 1001
+    512/crashes         0 0 0 0.542 0.26 0.222 154 46.9 69 160 12.7 66.6 2 1005
+    512/crashes         0 0 0 0.506 0.261 0.283 155 51.6 66 133 12.8 66.8 2 463
+    512/churn           0 0 0 0.609 0.279 0.41 169 79.4 66 153 12.2 55.1 64 27.2 0.964 0
+    512/churn           0 0 0 0.565 0.286 0.44 160 75.2 68 139 12.6 59.4 64 0.644 0.599 0
+    512/churn           0 0 0 0.538 0.197 0.292 147 72.1 66 135 12.7 60.7 64 3.38 0.538 0
+    1024/on-8           0 0 0 2.25 0.673 0.835 172 42.4 61 296
+    1024/on-8           0 0 0 1.64 0.449 0.528 132 30.4 58 181
+    1024/on-8           0 0 0 1.91 0.517 0.565 137 32.8 74 160
+    own/1024/on-8       0 0 0 2.6 0.701 0.834 288 67.8 117 188
+    own/1024/on-8       0 0 0 2.33 0.485 0.754 234 56.1 113 235
+    own/1024/on-8       0 0 0 2.18 0.439 0.557 243 55.2 111 184
+    1024/on-4           0 0 0 4.74 1.57 1.29 199 65.6 51 286
+    1024/on-4           0 0 0 4.2 1 1.04 153 50.3 59 180
+    1024/on-4           0 0 0 4.22 1.22 1.09 167 55.9 58 461
+    own/1024/on-4       1 1.56 0 none 2.32 1.66 342 85.6 120 316
+    own/1024/on-4       1 0.682 0 4.59 2.25 1.56 252 78.2 125 261
+    own/1024/on-4       1 0.391 0 5.18 1.27 1.06 252 80.2 111 220
+    loops/staggered     0 0 0 1.36 0.275 0.502 11.2 5.16 62 325 27.5 33021 35
+    loops/staggered     0 0 0 0.806 0.227 0.298 6.48 2.8 105 137 5.39 9953 33.1
+    loops/staggered     0 0 0 1.14 0.277 0.242 7.38 3.44 62 140 7.06 16698 33
+    own/loops/staggered 0 0 0 0.984 0.266 0.32 36.3 16.5 102 156 32.4 25622 34.8
+    own/loops/staggered 0 0 0 0.886 0.249 0.193 21.2 9.75 114 100 13 11735 32.6
+    own/loops/staggered 0 0 0 0.871 0.263 0.46 24.1 11.3 119 135 14.7 24471 33.9
+    loops/busy          0 0 0 2.11 0.429 0.61 17.2 12.3 67 175 18.9 8034 34.3
+    loops/busy          0 0 0 1.68 0.399 0.624 10.1 6.86 72 116 12.1 45263 32.4
+    loops/busy          0 0 0 1.84 0.565 0.795 11.8 7.83 105 339 9.63 27170 32.7
+    own/loops/busy      0 0 0 3 0.519 0.843 35.6 18.4 134 332 29.1 15083 34.5
+    own/loops/busy      0 0 0 1.5 0.21 0.58 24.7 16.5 117 181 9.11 49784 31.6
+    own/loops/busy      0 0 0 1.75 0.369 1.05 27.8 17.9 116 147 16.7 45887 32.2
+    loops/drawn         0 0 0 0.812 0.255 0.258 13.1 6.28 62 174 65 28332 42.3
+    loops/drawn         0 0 0 0.655 0.405 0.435 11.9 5.41 89 172 31.7 26133 33.5
+    loops/drawn         0 0 0 0.816 0.238 0.401 10.1 5.28 94 151 85.3 19076 40.4
+    own/loops/drawn     0 0 0 0.987 0.216 0.495 50.2 22.1 101 158 98.9 13417 41.5
+    own/loops/drawn     0 0 0 0.685 0.169 0.232 24.6 11.8 114 144 90.7 21459 34.6
+    own/loops/drawn     0 0 0 0.848 0.369 0.38 38.9 17.6 117 186 40.8 19713 34.2
+    256/on-4            0 0 0 1.08 0.311 0.309 49.9 19.6 72 173
+    256/on-4            0 0 0 0.903 0.264 0.258 37.5 14.4 63 113
+    256/on-4            0 0 0 0.892 0.238 0.253 40.6 15.7 64 118
+    own/256/on-4        0 0 0 1.16 0.242 0.417 146 53.8 92 143
+    own/256/on-4        0 0 0 0.974 0.191 0.277 120 48.1 86 130
+    own/256/on-4        0 0 0 1.1 0.258 0.324 133 52.5 83 146
+    256/bare            0 0 0 1.8 1.29 1.11 72.2 18.7 72 234
+    256/bare            0 0 0 1.63 0.684 1.01 51.5 12.6 57 157
+    256/bare            0 0 0 1.6 0.807 1.38 54.5 12.9 65 198
+    own/256/bare        0 0 0 2.36 1.26 1.24 139 34.8 131 319
+    own/256/bare        0 0 0 1.3 0.552 0.985 124 31.1 115 256
+    own/256/bare        0 0 0 1.26 0.979 0.982 125 30.3 98 152
+    128/on-2            0 0 0 1.3 0.413 0.407 37.4 17.3 68 232
+    128/on-2            0 0 0 1.21 0.274 0.346 26.1 11.9 106 88
+    128/on-2            0 0 0 1.22 0.302 0.434 26.8 12.4 102 100
+    own/128/on-2        0 0 0 1.59 0.501 0.412 122 55.5 118 168
+    own/128/on-2        0 0 0 1.12 0.257 0.371 85.3 40.6 114 106
+    own/128/on-2        0 0 0 1.25 0.31 0.378 88.9 42.8 115 213
+    24/on-8             0 0 0 0.191 0.133 0.156 7.96 3.14 74 109
+    24/on-8             0 0 0 0.17 0.136 0.16 7.71 2.95 89 107
+    24/on-8             0 0 0 0.193 0.135 0.16 7.85 3.1 67 103
+    own/24/on-8         0 0 0 0.22 0.124 0.16 25.5 9.17 105 125
+    own/24/on-8         0 0 0 0.178 0.167 0.163 24.1 8.61 105 113
+    own/24/on-8         0 0 0 0.173 0.147 0.163 23.1 7.95 99 119
+    cpu/24              0 0 0 6.22 2.16 67
+    cpu/24              0 0 0 6.72 2.24 77
+    cpu/24              0 0 0 5.97 2.08 66
+    agent               12.1 0.975 6 61.5 76
+    agent               11.2 0.977 6 60 84
+    agent               11.5 0.975 6 61 71
+    own/agent           11.7 0.979 6 80 99
+    own/agent           11.1 0.979 6 77 77
+    own/agent           11.1 0.975 6 66 85
+    ferrowind           0 0 414 103 168 95 215 209
+    ferrowind           0 0 456 105 191 97 235 209
+    ferrowind           0 0 529 111 189 97 235 322
+    own/ferrowind       1 0 5347 105 211 91 219 223
+    own/ferrowind       1 0 5257 103 224 93 223 232
+    own/ferrowind       1 0 5216 97 201 91 223 219
+    own/ferrowind/ring  1 0 5282 123 199 107 223 205
+    own/ferrowind/ring  1 0 5336 115 249 106 223 233
+    own/ferrowind/ring  1 0 5228 131 287 105 223 224
+    hidden              1 0 9236 799 984 103 2612384015
+    hidden              1 0 9256 799 999 95 278357795
+    hidden              1 0 9234 815 1016 101 2865823164
+    outage/daemon       29.9 331 0 0 81 109 207
+    outage/daemon       30 210 0 0 111 126 206
+    outage/daemon       29.9 170 0 0 70 91 169
+    holdover            29.7
+    holdover            29.6
+    holdover            29.6
+    utc/declared        8
+    utc/declared        6
+    utc/declared        7
+    recovery/own-128    169 191
+    recovery/own-128    162 183
+    recovery/own-128    168 168
+    peers/shared        30 164 6.2
+    peers/shared        37 162 5.8
+    peers/shared        39 156 5.4
+    peers/own           37 169 63.9
+    peers/own           45 161 57.5
+    peers/own           41 165 59.6
+    peers/chrony-plain  642 256 60.6
+    peers/chrony-plain  732 256 57.3
+    peers/chrony-plain  785 255 59.4
+    peers/chrony-tuned  210 3282 53.3
+    peers/chrony-tuned  235 3283 48.3
+    peers/chrony-tuned  202 3286 49
+    peers/ptp4l         1571 1573 106
+    peers/ptp4l         17912 1863 103
+    peers/ptp4l         15487 1898 103
+    reads/1             22.4 29.3 34.8 48.6 301
+    reads/1             23.3 30.2 37.6 54.1 371
+    reads/1             22.0 29.0 34.0 47.5 210
+    reads/4             23.2 30.1 37.7 52.4 792
+    reads/4             23.2 30.2 37.2 54.3 721
+    reads/4             22.8 29.9 36.0 50.1 411
+    reads/16            22.8 29.8 37.5 52.1 1413
+    reads/16            22.9 29.9 37.4 54.1 1423
+    reads/16            22.9 30.0 37.4 52.4 1463
+    bulk                2.45
+    bulk                2.57
+    bulk                2.35
+    1khz-fifo           0.875/3.47 0.042/100 0.229/13.6 0.354/13.6 0.042/17.1 0/27.8
+    1khz-fifo           0.229/3.31 0.083/100 0.125/11 0.083/10.7 0.021/14.1 0/21.7
+    1khz-fifo           0.229/3.2 0.021/100 0.625/16.6 2.56/16.3 1.42/19.6 0/31.6
+    4khz-fifo           0.839/13.4 0.047/100 0.443/53.1 0.312/50.9 0.026/63.5 0.016/108
+    4khz-fifo           0.234/13 0.042/100 0.068/36.8 0.099/36.1 0/50.3 0.005/76.6
+    4khz-fifo           1.03/13.3 0.073/99.9 0.349/51 0.401/49.1 0.031/60.7 0.037/103
+    stalls-fifo         2.27/3.37 1.96/99 1.71/11.9 1.71/11.8 0/15.3 0.042/24.4
+    stalls-fifo         2.19/3.2 1/99.4 1.75/9.49 1.88/9.45 0/12.9 0.083/19.6
+    stalls-fifo         2.94/3.03 1.69/99.2 1.96/9.26 3.65/9.08 0/12.4 0.063/18.9
+    cyclictest          0.26/372 31.6/416 12.4/2.98 64.9
+    cyclictest          0.258/488 26.9/511 9.92/2.89 72.2
+    cyclictest          0.248/101 23.9/135 11.8/2.93 39.2
+
+## Other rows, as last measured before the release
+
+### Programs' loops (`unchanged`, `loops`)
+
+`unchanged` runs two copies of a program at 1 kHz, in two guests, under [`cotime run`](../docs/guide/real-time.md#programs-that-cannot-be-changed). These figures are from commits 78684ca and 7a02b92. 0.5.0 has nothing of this section.
+
+| | cyclictest | LinuxCNC | either, without `cotime run` | target |
+|---|---|---|---|---|
+| skew, median, µs | 0.17 (0.14 to 0.23) | 0.20 (0.08 to 0.28) | 50 to 488 | 1 |
+| skew, p99, µs | 4.1 (1.5 to 8.8) | 5.5 (3.5 to **13**) | 84 to 513 | 10 |
+| CPU of the busier loop, % | 7.9 (7.4 to 9.6) | 8.5 (7.9 to 10.6) | 2.1 to 3.5 | 15 |
+| in phase again after a pause, ms | 60 (32 to 93) | 66 (37 to 96) | | 1,000 |
+
+These are six runs, with nothing else on the machine. Beside other benchmarks, the p99 was 3 to 35 µs.
+
+| `loops`, in µs | C or C++ | Python | target for C or C++ |
+|---|---|---|---|
+| converting 50 of the kernel's timestamps | 1.4 (0.9 to 1.6) | 1.3 (1.3 to 2.1) | 2 |
+| a cycle's lateness in epoll or asyncio, median | 0.25 (0.25 to 0.30) | 1.8 (1.4 to 2.5) | 1 |
+| ... p99 | 1.0 (0.8 to 33) | 14 (5.7 to 37) | |
+
+### Rows of 0.4.0
+
+These are 0.4.0's, or with a † from commit ceb5545. These ran on 32 vCPUs:
+
+| row | | figure | target |
+|---|---|---|---|
+| `cpu/256` | CPU with 256 guests, % | **36** (**34** to **37**) | 15 |
+| `recovery` † | SYNCED again after an outage or a pause, on own oscillators at 128 Hz, ms | 203 (196 to 213) | 250 |
+| | the same, on shared ones | 262 (234 to 292) | 1,000 |
+| `holdover` | an own oscillator's bound after 20 s without a daemon, µs | 30.2 (29.8 to 30.2) | 50 |
+| `utc/declared` | error that UTC and TAI add, ns | 7 (6 to 8) | 100 |
+
+These ran on 8 vCPUs. A command's time in one run is the median of seven calls, with one guest.
+
+| row | | figure | target |
+|---|---|---|---|
+| `peers` | p99 error with no faults, on shared oscillators, ns. [The method](peers.md) leaves out the time to check a reading | 28 (28 to 33) | half of chrony's |
+| | the same, on own ones | 25 (24 to 27) | half of chrony's |
+| | the same, for tuned chrony | 194 (174 to 238) | |
+| `commands/1` | a scrape, ms | 1.0 (0.7 to 1.0) | |
+| | `status` on the host, ms. `doctor` takes about as long | 15.5 (15.4 to 15.8) | |
+| | `new-epoch` in a guest, ms | 20.1 (19.6 to 20.1) | |
+| | `new-epoch --all` on the host, ms | 56 (54 to 56) | |
+| `commands/libvirt-1` | `attach NAME`, ms. libvirt's test driver stands in for its daemon | 35 (32 to 42) | |
+| | `attach --all`, ms | 35 (35 to 41) | |
+| | `detach NAME`, ms | 36 (31 to 39) | |
+| | `vms`, ms | 37 (33 to 38) | |
+| | the hook, for a VM's start and end together, ms | 70 (64 to 70) | |
+
+### Failures that nobody announces
+
+These are in virtual time, for the worst of 80 guests. The seeds are fixed, so every run gives the same figures. [Promises](../docs/reference/promises.md#failures-that-nobody-announces) explains them.
+
+    COTIME_PREFIX=build PYTHONPATH=tests/support python3 tests/sim/virtual/test_unannounced.py
+
+| failure of the counter | shared | own |
+|---|---|---|
+| a jump or freeze of 1 ms | wrong for 124 ms | wrong for 7 ms |
+| its rate changes by 3 ppm | wrong for 248 ms, by 0.64 µs | wrong for 123 ms, by 0.17 µs |
+| it wanders by 0.05 ppm/s | wrong for 3.7 s, by 0.23 µs | never wrong |
+| any, with the daemon dead for 60 s: still SYNCED for | 28.9 s | 0.63 s |
+| ... wrong by, after the 3 ppm; after the wander | 86 µs; 21 µs | 35 µs; never wrong |
+
+## The series before the release
 
 Both releases had each goal's own weight and priority. Every host but the 512 had one to four more cores for the benchmark's own programs.
 
