@@ -91,3 +91,34 @@ These got worse than in 0.2.0:
 
 The old builds count no dropout in the 6 s outage, so that count cannot be compared. One figure misled us: the report's widest HOLDOVER bound gave 226 µs after 20 s
 without a daemon, but that was a boot's first reading. The row now reads the clock at the outage's end.
+
+## Release 0.6.0
+
+The baseline and 3ea7571 ran the latter's suite in turn, three times, on 8 cores of a 32-vCPU AMD EPYC VM. Five full hosts of 3ea7571 ran on the other cores beside both.
+The scenarios have own oscillators at 128 Hz. Values are in run order.
+
+| | 88e7d8e | 0.6.0 |
+|---|---|---|
+| seconds for which the VM's CPUs waited | 0.6, 0.3, 5.1 | 1.2, 9.3, 0.5 |
+| CPU for 24 guests on default settings, % | 117, 115, 119 | 5.0, 4.7, 4.3 |
+| their worst error, ns | 79, 96, 81 | 60, 64, 65 |
+| ferrowind.toml, p99, ns | 131, 127, 105 | 93, 125, 107 |
+| the median guest's p99, ns | 103, 99, 85 | 85, 91, 89 |
+| worst, ns | 240, 235, 242 | 262, 261, 299 |
+| median bound, ns | 335, 375, 343 | 227, 231, 235 |
+| SYNCED again, ms | 89, 91, 97 | 219, 214, 222 |
+| wait in the saturated ring, µs | 4.1, 4.1, 4.1 | 6.8, 6.7, 6.8 |
+| bound after 20 s without a daemon, µs | 31.5, 31.5, 29.9 | 29.4, 29.7, 29.4 |
+| 256 guests, p99, ns | 107, 367, 121 | 125, 125, 117 |
+| worst, ns | 160, 401, 158 | 189, 175, 161 |
+| their slowest boot, ms | 145, 129, 132 | 298, 309, 247 |
+| they resume, ms | 172, 197, 161 | 264, 281, 279 |
+
+0.6.0 takes a 25th of the CPU, and proves a bound that is a third narrower. It kept every promise. In the baseline's second run of 256 guests, corrections overshot the limit of 250 ns.
+
+These are worse than the baseline, beyond its range:
+
+- **Boots and recoveries of an idle host** take 1.6 to 2.4 times as long. The baseline polls on a core of its own, and enters SYNCED with no margin.
+- **The worst error on ferrowind.toml,** which also misses its target of 250 ns. The later simulator's neighbours queue the ring for longer, but we did not trace whether that is why.
+
+The baseline's report counts dropouts differently, so they are left out. We did not run it on a full host, or time its reads.

@@ -298,6 +298,47 @@ The columns are [as below](#the-columns), and [as at 66629c2](#reads-scenarios-a
     cyclictest          0.258/488 26.9/511 9.92/2.89 72.2
     cyclictest          0.248/101 23.9/135 11.8/2.93 39.2
 
+A third series had no runs of 0.5.0. Five `long` hosts worked for 100 s side by side, six times, beside [the comparison with the baseline](against-baseline.md#release-060).
+The one on 8 cores had no spare core, and its two kinds of oscillator took turns, so each had only 5 minutes. The 512 ran alone.
+On this VM `24/on-8` met its CPU target, and `cpu/24` took 4.3 to 5.0%. But ferrowind's worst error, with own oscillators on both paths, missed its target in every run.
+
+    own/512/crashes     0 0 0 0.545 0.202 0.257 267 77.4 117 145 12.8 64.1 2 11.7
+    own/512/crashes     0 0 0 0.482 0.285 0.358 269 75.8 117 149 12.7 65 1.99 14.7
+    own/512/crashes     0 0 0 0.476 0.21 0.245 239 70.5 116 145 12.7 66.8 2 7.93
+    own/512/churn       0 0 0 0.534 0.437 0.378 237 88.2 117 163 12.4 57.4 64 0.661 0.556 0
+    own/512/churn       0 0 0 0.509 0.42 0.468 252 91.3 118 159 12.5 54.8 64 1.6 0.923 0
+    own/512/churn       0 0 0 0.529 0.217 0.358 211 83.4 118 158 12.7 61.4 64 0.642 0.448 0
+    long/24/on-8        0 0 0 0.181 0.138 0.157 6.66 2.57 63 94
+    long/24/on-8        0 0 0 0.17 0.116 0.138 6.43 2.49 58 120
+    long/24/on-8        0 0 0 0.215 0.141 0.149 7.14 2.81 66 99
+    own/long/24/on-8    0 0 0 0.263 0.141 0.166 22.6 8.28 105 100
+    own/long/24/on-8    0 0 0 0.25 0.161 0.155 21.7 7.8 103 111
+    own/long/24/on-8    0 0 0 0.242 0.149 0.155 21.5 7.77 102 128
+    long/24/on-4        0 0 0 0.314 0.132 0.147 9.9 3.34 60 91
+    long/24/on-4        0 0 0 0.307 0.14 0.166 10.1 3.46 88 101
+    long/24/on-4        0 0 0 0.276 0.135 0.159 9.83 3.34 83 99
+    long/24/on-4        0 0 0 0.252 0.132 0.15 9.5 3.15 59 103
+    long/24/on-4        0 0 0 0.273 0.148 0.155 10.2 3.57 62 105
+    long/24/on-4        0 0 0 0.246 0.137 0.169 9.54 3.17 57 98
+    own/long/24/on-4    0 0 0 0.253 0.16 0.17 33.8 11 109 113
+    own/long/24/on-4    0 0 0 0.246 0.13 0.135 32.1 10.2 77 105
+    own/long/24/on-4    0 0 0 0.256 0.142 0.151 32.7 10.5 96 124
+    own/long/24/on-4    0 0 0 0.271 0.185 0.188 32.6 10.3 109 93
+    own/long/24/on-4    0 0 0 0.257 0.162 0.163 36 12.1 101 100
+    own/long/24/on-4    0 0 0 0.321 0.145 0.18 32.2 10.3 92 105
+    long/24/on-2        0 0 0 0.417 0.114 0.204 15.7 4.81 52 84
+    long/24/on-2        0 0 0 0.475 0.16 0.189 15.6 4.79 76 116
+    long/24/on-2        0 0 0 0.392 0.2 0.207 15.3 4.62 89 110
+    long/24/on-2        0 0 0 0.42 0.127 0.262 15.3 4.55 97 99
+    long/24/on-2        0 0 0 0.369 0.176 0.185 16.3 5.18 68 97
+    long/24/on-2        0 0 0 0.418 0.15 0.159 15.3 4.6 94 111
+    own/long/24/on-2    0 0 0 0.396 0.23 0.29 36.4 9.57 86 112
+    own/long/24/on-2    0 0 0 0.476 0.17 0.235 36.7 9.81 114 122
+    own/long/24/on-2    0 0 0 0.417 0.175 0.247 36.8 9.92 116 96
+    own/long/24/on-2    0 0 0 0.425 0.194 0.227 36.3 9.5 110 101
+    own/long/24/on-2    0 0 0 0.432 0.231 0.263 38 10.5 116 123
+    own/long/24/on-2    0 0 0 0.456 0.196 0.261 36.4 9.75 116 103
+
 ## Other rows, as last measured before the release
 
 ### Programs' loops (`unchanged`, `loops`)
@@ -347,20 +388,6 @@ These ran on 8 vCPUs. A command's time in one run is the median of seven calls, 
 | | `detach NAME`, ms | 36 (31 to 39) | |
 | | `vms`, ms | 37 (33 to 38) | |
 | | the hook, for a VM's start and end together, ms | 70 (64 to 70) | |
-
-### Failures that nobody announces
-
-These are in virtual time, for the worst of 80 guests. The seeds are fixed, so every run gives the same figures. [Promises](../docs/reference/promises.md#failures-that-nobody-announces) explains them.
-
-    COTIME_PREFIX=build PYTHONPATH=tests/support python3 tests/sim/virtual/test_unannounced.py
-
-| failure of the counter | shared | own |
-|---|---|---|
-| a jump or freeze of 1 ms | wrong for 124 ms | wrong for 7 ms |
-| its rate changes by 3 ppm | wrong for 248 ms, by 0.64 µs | wrong for 123 ms, by 0.17 µs |
-| it wanders by 0.05 ppm/s | wrong for 3.7 s, by 0.23 µs | never wrong |
-| any, with the daemon dead for 60 s: still SYNCED for | 28.9 s | 0.63 s |
-| ... wrong by, after the 3 ppm; after the wander | 86 µs; 21 µs | 35 µs; never wrong |
 
 ## The series before the release
 
