@@ -8,7 +8,10 @@ No reading was wrong, and no guest dropped out once the boot was over.
 **Cause.** An agent made its event log and saved its calibration just as it entered SYNCED. The scheduler charged its rounds for that work, and kept them from a core for up to 1.7 s.
 And the longer margin that a new agent in a dense crowd waited for was asked only in its first 400 ms.
 
-**Fixed.** That disk work now waits until the crowd has had the time to boot, and the longer margin is asked for as long, up to 2 s. [The trace and the trials](../dense-boot.md) also say what is left: a host that is slow enough can outlast any margin.
+**Fixed in part.** That disk work now waits until the crowd has had the time to boot, and the longer margin is asked for as long, up to 2 s. [The trace and the trials](../dense-boot.md) also say what is left: a host that is slow enough can outlast any margin.
+
+**Still open** for 1,024 own oscillators on 4 cores. The release's benchmark had a dropout there in three runs of three, of 0.39 to 1.56 s. We did not trace them, or see when they came.
+The known issues list that with [the other hosts that have too little CPU](busy-guests-beside-heavy-real-time-loops.md). It has no test of its own.
 
 **Tests.** `LogInACrowd.*`, in tests/guest/event_log_test.cpp; `ItDoesNotSaveByItselfWhileACrowdMayBeBooting`, in tests/store/services_test.cpp; and `AgentMachine.SoDoesOneWhoseMarginGrowsSlowly`, in tests/rounds/agent_machine_test.cpp.
 A live boot shows the bug only by chance.

@@ -35,7 +35,7 @@ class RateLimit {
   RateLimit() = default;
 
  private:
-  // Over three times what a guest sends at the highest sync rate.
+  // More than a guest sends in its longest rounds, at the highest sync rate.
   static constexpr int kMessages = 32;
   static constexpr Nanos kSpan{1'000'000};
 
