@@ -91,3 +91,27 @@ No reading lay outside its bound or went back within an epoch, and no acknowledg
 | `recovery_3s` | Readers waited for the disk, wrappers took seconds to launch an agent, or a SYNCED reader waited 0.6 s for its core | Records go to a tmpfs, an outage lasts until the program itself runs, and a light guest's silence counts from 1 s |
 | `calibration_used` | An early agent saved before the last was launched | Only saves from before the kill are owed |
 | `fields` | The last fault landed after the run's planned end | The run lasts 4 s past its last fault |
+
+## Repeated on `a34bf82`
+
+| run | seed | cores | readings, millions | faults | worst error while SYNCED | slowest recovery | alarms |
+|---|---|---|---|---|---|---|---|
+| `ordinary-512` | 2084639756 | 32 | 183 | 17 | 205 ns | 2.27 s | 42 |
+| `ordinary-24` | 1752017645 | 8 | 74 | 26 | 166 ns | 1.29 s | 13 |
+| `ordinary-24` | 1153694399 | 8 | 75 | 39 | 174 ns | 1.41 s | 1 |
+| `any-fault-24` | 806658650 | 8 | 89 | 58 | 335 ns | 1.21 s | 53 |
+| `any-fault-24` | 1674389782 | 8 | 83 | 53 | 244 ns | 1.44 s | 90 |
+
+Every run failed. No reading lay outside its bound or went back, and no dropout lacked a fault. A second tester traced at most two alarms of each kind, and changed no rule.
+
+| alarms | what happened | judgement |
+|---|---|---|
+| 8 of `audit_good`, in two guests | The page's folder was lost around an agent's death. Both audits said good while the starved reader was not SYNCED for 2.4 and 2.8 s, and the sealed one never again | A false good. It seems to be the limit [after a lost page](../docs/reference/audit.md#after-a-lost-page) |
+| 3 of `fields`, in one guest | A paused guest lost its page's folder and region, with no daemon. Its readers took private epochs, then were SYNCED in the old epoch for 0.44 s | **New; cause not traced.** Their bounds held. It resembles [a known bug](bugs/synced-on-lost-files.md) |
+| 1 of `runs_on` | Region and page's folder were lost with no agent. The starved reader, which could not follow, stood for 3.70 s | **Open.** The manual lets it stand; the check allows 2 s |
+| 10 of `left_behind` | A copy 22 ms old was written over the page, and the epoch went on. The sealed reader later followed a new timescale | The rig's: it takes the page for lost |
+| 56 of `audit_knows`, `unconfirmed`: all those of the ordinary runs | The guest's audit calls the time from a daemon's death to the dropout unknown. Those on hosts of 24 were not traced | [A stated limit](../docs/reference/audit.md), which the check lacks |
+| 121 of `audit_knows`, `old_page` | Not traced | Probably the stated answer, since the sealed reader keeps a lost page open |
+
+Among 512 guests, the daemon's first restart took 3.5 s where 0.1 s was planned, and guests on own oscillators dropped out for 2 s. The check excuses a launch. We did not trace whether the rig or the daemon was slow.
+That delay also cut the next fault, a hang of 0.3 s, to 1 ms.
