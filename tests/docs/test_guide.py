@@ -13,7 +13,8 @@ from rig import SOURCE
 
 
 def blocks(language):
-    return re.findall(f"```{language}\n(.*?)```", (SOURCE / "docs/guide/first-steps.md").read_text(), re.DOTALL)
+    guide = (SOURCE / "docs/guide/first-steps.md").read_text()
+    return re.findall(f"```{language}\n(.*?)```", guide, re.DOTALL)
 
 
 def test_the_guide_gets_two_guests_firing_together(tmp_path):

@@ -24,7 +24,8 @@ def test_each_alert_links_to_its_own_section_of_the_runbook():
     rules = (SOURCE / "monitoring/rules.yml").read_text()
     alerts = re.findall(r"- alert: (\w+)", rules)
     assert re.findall(r"runbook.md#(\w+)", rules) == [alert.lower() for alert in alerts]
-    assert sorted(re.findall(r"### (Cotime\w+)", (SOURCE / "docs/guide/runbook.md").read_text())) == sorted(alerts)
+    runbook = (SOURCE / "docs/guide/runbook.md").read_text()
+    assert sorted(re.findall(r"### (Cotime\w+)", runbook)) == sorted(alerts)
 
 
 def test_the_metrics_are_well_formed_and_are_those_that_rules_dashboard_and_manual_name(plant):

@@ -19,7 +19,8 @@ def test_the_program_builds_and_runs(installed, tmp_path, language):
     compiler, command = LANGUAGES[language]
     if not shutil.which(compiler):
         pytest.skip(f"there is no {compiler}")
-    [program] = re.findall(f"```{language}\n(.*?)```", (SOURCE / "docs/reference/library.md").read_text(), re.DOTALL)
+    manual = (SOURCE / "docs/reference/library.md").read_text()
+    [program] = re.findall(f"```{language}\n(.*?)```", manual, re.DOTALL)
     (tmp_path / f"main.{language}").write_text(program)
     run("sh", "-c", f"{command} && ./main", cwd=tmp_path,
         env=os.environ | {"PKG_CONFIG_PATH": installed / "lib/pkgconfig"})
