@@ -24,6 +24,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Entering SYNCED with no fixed wait](entering.md)
 - [No unbroken run of rounds](gaps.md)
 - [One round, written once](state-machines.md)
+- [Longer rounds, and an idle host that looked busy](longer-rounds.md)
 
 ## The clock that applications read
 
@@ -60,6 +61,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [A crowd's boot, stage by stage](crowds-boot.md)
 - [A lighter agent, and admission without a tick](light-agent.md)
 - [What an agent's start costs](agent-start.md)
+- [Why early guests dropped out of a dense boot, and what a great crowd costs](dense-boot.md)
 
 ## Firing on time
 
@@ -126,6 +128,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Where the manual promises less than the customer asked for](weaker-promises.md)
 - [Tests that get one try](ci.md)
 - [A test run that fits on two cores](build-time.md)
+- [The check before release 0.6.0](release-check.md)
 
 ## Figures
 

@@ -131,3 +131,13 @@ A cell has the dropouts (avoidable ones), then the worst guest's mean time outsi
 We deleted none. Most guard a rare case that these loads lack, and a unit test shows it. Of the seven that fail no test, six are a few lines each, and this sample is too small to rule out a rare overshoot or a live effect.
 The seventh, the first step, costs the harsh hosts 170 ns of p99, but overshoot is a promise. Delay variation gains little here, and about 10 ns live.
 The earlier line and the learning of asymmetry make shared drawn paths 10 ns worse, and are there for long ramps and steps.
+
+## Undone before the release
+
+All the changes above were taken out again, and are in `experiments/longer_rounds`. Two checks failed with them.
+
+- A live run of hard/slow-path.toml, seed 1267993429, had an avoidable dropout: a guest had entered too soon. We did not trace it. We blame the longer rounds since guests on such paths enter more often with them.
+- A guest that floods the ring under 24 names got 189 requests answered each millisecond, and the daemon took a whole core. We take the larger credit of a booking for the cause.
+
+The fix for an idle host that looks busy after a pause went with them, since it had not been tested alone. It is the first thing to try again.
+The release's figures were measured with the longer rounds, and not again without them.

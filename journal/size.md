@@ -105,3 +105,5 @@ These were weighed by reading, and not built.
 
 Anything much larger is a promise. For example, 490 lines find a guest whose region has been deleted, so that it can still be marked. About 700 keep `attach` from making a VM that cannot start.
 The product can reach 0.5.0's size only if some of those promises, or some new features, are given up.
+
+The release has about 43,300 lines. [The library's side](size-of-the-library.md) has its own account.

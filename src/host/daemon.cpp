@@ -128,8 +128,7 @@ void run_daemon(const Options& options) {
       .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
       .boot_id = transport::identity_of(platform::boot_id()),
       .cores_to_spin_on =
-          rounds::cores_to_spin_on(platform::inherited_cores().size(), head_start.granted() > 0),
-      .extra_on_ring = rounds::Burst::kMostExtra};
+          rounds::cores_to_spin_on(platform::inherited_cores().size(), head_start.granted() > 0)};
   Lookout lookout(options, reference, info.host_id);
   lookout.look(info, folder.port_table());
   folder.note_reference(info.timescale, reference.code());

@@ -35,7 +35,7 @@ class RateLimit {
   RateLimit() = default;
 
  private:
-  // More than a guest sends in its longest rounds, at the highest sync rate.
+  // Over three times what a guest sends at the highest sync rate.
   static constexpr int kMessages = 32;
   static constexpr Nanos kSpan{1'000'000};
 
@@ -51,7 +51,7 @@ class RateLimit {
 class RoundCredit {
  public:
   [[nodiscard]] bool spend(std::int64_t booking) {
-    if (std::exchange(booking_, booking) != booking) left_ = rounds::Burst::kMostExchanges;
+    if (std::exchange(booking_, booking) != booking) left_ = rounds::Burst::kExchanges;
     if (left_ == 0) return false;
     --left_;
     return true;

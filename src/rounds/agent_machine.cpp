@@ -14,12 +14,6 @@ constexpr Nanos kRoundCost{100'000};
 
 constexpr int kTriesInMargin = 16;
 
-// A request on the ring waits for the daemon's scan, so it takes more of them to find the least delay.
-constexpr int kMoreOnRingAlone = 7;
-
-// So many hurried exchanges take about as long as a streamed one.
-constexpr int kInPlaceOfStream = 4;
-
 }  // namespace
 
 AgentMachine::AgentMachine(const sync::Settings& settings, ptp::DiscardCounts& discards)
@@ -49,7 +43,7 @@ Action AgentMachine::on(const Woke& event) {
   // Spinning for a dead daemon would, summed over the guests, starve the one that is starting.
   sent_ = std::exchange(daemon_lives_, false);
   if (!sent_) return Check{};
-  burst_.begin_round(event.paths, longest_spin(guests() / cores_), choose_extra(event));
+  burst_.begin_round(event.paths, longest_spin(guests() / cores_));
   return next_exchange();
 }
 
@@ -123,23 +117,10 @@ Action AgentMachine::next_exchange() {
   const auto attempt = burst_.next();
   if (!attempt) return Check{};
   attempt_ = *attempt;
-  attempt_.streamed = attempt_.streamed && may_stream();
+  // Floors are declared for messages, and a refreshed stamp can be quicker than any.
+  if (synchronizer_.evidence().assumptions().floors(attempt_.path) != sync::Floors{})
+    attempt_.streamed = false;
   return attempt_;
-}
-
-// Floors are declared for messages, and a refreshed stamp can be quicker than any.
-bool AgentMachine::may_stream() const {
-  return synchronizer_.evidence().assumptions().floors(Path::kLane) == sync::Floors{};
-}
-
-Burst::Extra AgentMachine::choose_extra(const Woke& event) const {
-  constexpr std::uint64_t kMost = Burst::kMostExtra;
-  const bool lane = event.paths.lane;
-  const auto allowed = static_cast<int>(lane ? kMost : std::min(event.host.extra_on_ring, kMost));
-  if (synchronizer_.need() == sync::Need::kRescue) return {.plain = 0, .hurried = allowed};
-  const bool lacks_stream = synchronizer_.need() == sync::Need::kFirstProof && !(lane && may_stream());
-  const int hurried = lacks_stream ? std::min(kInPlaceOfStream, allowed) : 0;
-  return {.plain = lane ? 0 : std::min(kMoreOnRingAlone, allowed - hurried), .hurried = hurried};
 }
 
 // Always the usual period or the tick, times a power of two, so that guests still share wake-ups.

@@ -32,8 +32,6 @@ class AgentMachine {
   void look_at(HostTime published, RawTime now);
   [[nodiscard]] Action next_exchange();
   [[nodiscard]] Nanos choose_period() const;
-  [[nodiscard]] bool may_stream() const;
-  [[nodiscard]] Burst::Extra choose_extra(const Woke& event) const;
   [[nodiscard]] std::int64_t guests() const { return std::max<std::int64_t>(least_period_ / kPlace, 1); }
 
   sync::Synchronizer synchronizer_;
@@ -58,7 +56,7 @@ class AgentMachine {
   // Of the present round.
   bool sent_ = false;
   Attempt attempt_{};
-  boost::container::static_vector<ptp::Sample, Burst::kMostExchanges> samples_;
+  boost::container::static_vector<ptp::Sample, Burst::kExchanges> samples_;
   clock::ClockModel model_;
 };
 

@@ -23,19 +23,11 @@ struct Attempt {
 // jammed ring cannot use up the lane's share.
 class Burst {
  public:
-  static constexpr int kExchanges = 9;       // The first is mostly spent waiting for a responder.
-  static constexpr int kMostExchanges = 24;  // With its knocks, a round stays within the daemon's rate limit.
-  static constexpr int kMostExtra = kMostExchanges - kExchanges;
+  static constexpr int kExchanges = 9;  // The first is mostly spent waiting for a responder.
   static constexpr Nanos kLeastPatience{80'000};
 
-  // Exchanges on the main path, beyond kExchanges.
-  struct Extra {
-    int plain;
-    int hurried;
-  };
-
   // It knocks for `longest_wait` at most, unless the replies show a longer queue.
-  void begin_round(PerPath<bool> paths, Nanos longest_wait, Extra extra = {}) {
+  void begin_round(PerPath<bool> paths, Nanos longest_wait) {
     // The lane goes first, so that a wait for the ring cannot hold it up. Each is tried in turn while neither
     // answers.
     first_ = states_.lane.served || spun_ == Nanos::zero() ? Path::kLane
@@ -47,8 +39,6 @@ class Burst {
     const int on_ring = paths.ring ? (paths.lane ? kRingBesideLane : kExchanges) : 0;
     states_ = {.ring = {on_ring, states_.ring.queue / 2},
                .lane = {paths.lane ? kExchanges - on_ring : 0, states_.lane.queue / 2}};
-    states_[paths.lane ? Path::kLane : Path::kRing].share += extra.plain + extra.hurried;
-    hurried_ = kHurried + extra.hurried;
     longest_wait_ = longest_wait;
     spun_ = {};
   }
@@ -62,7 +52,7 @@ class Burst {
       const Nanos left = (served() ? 2 * usual : std::max(longest_wait_, 2 * queue)) - state.spent;
       if (state.tried < state.share && left > Nanos::zero()) {
         // Only once the round has a sample for the estimate.
-        const bool hurried = state.served && state.share > hurried_ && state.share - state.tried <= hurried_;
+        const bool hurried = state.served && state.share > kHurried && state.share - state.tried <= kHurried;
         const bool streamed = hurried && path == Path::kLane && state.share - state.tried == 1;
         return Attempt{path, std::min(std::max(usual, state.knocked), left), hurried, streamed};
       }
@@ -114,7 +104,6 @@ class Burst {
 
   PerPath<PathState> states_;
   Path first_ = Path::kLane;
-  int hurried_ = kHurried;
   Nanos longest_wait_{};
   Nanos spun_{};
 };

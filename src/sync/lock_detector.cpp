@@ -16,7 +16,7 @@ constexpr Nanos kLongestHoldDown = 1600ms;
 // On a full host, gaps would keep a short margin on trial for ever. This leaves time to keep the promised 3
 // s.
 constexpr Nanos kLongestWait = 2s;
-// On a slow path, brief dips can do the same. Just before the 3 s run out, the trial in pieces will do.
+// On a slow path, brief dips can do the same. Just before the 3 s run out, twice the trial in pieces will do.
 constexpr Nanos kLastChance = 2500ms;
 constexpr Nanos kPromisedRecovery = 3s;
 constexpr Nanos kForgivenAfter = 30s;
@@ -40,7 +40,7 @@ bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth, bool samp
   if (quick && !slight && sought >= kLongestWait) return true;
   if (!steady_since_) steady_since_ = now;
   const bool last_chance = kLastChance <= sought && sought < kPromisedRecovery && hold_down_ == 0s;
-  if (last_chance && steady_in_all_ >= kTrial) return true;
+  if (last_chance && steady_in_all_ >= 2 * kTrial) return true;
   // A guest has seen little of its host when it enters, and short gaps say little of the next. So it must
   // ride out an outage that begins in the middle of its longest. Only time with no gap at all earns it less.
   const Nanos needed = kRideThrough + (longest_gap_ > 0s ? longest_gap_ / 2 : -sought);

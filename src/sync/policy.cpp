@@ -54,7 +54,6 @@ Policy::Policy(const Settings& settings)
 
 void Policy::restart() {
   period_ = period_for_margin(usual_period_, {});
-  need_ = Need::kFirstProof;
   synced_since_.reset();
   last_sampled_.reset();
   busy_until_ = {};
@@ -100,7 +99,6 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
       synced_since_ ? keep_lock(current, round, margin, aim) : seek_lock(current, round, margin, aim);
   shared_ = round.evidence.shared();
   period_ = round.may_sync ? next_period(round, useful_.discounted(margin), gap) : usual_period_;
-  need_ = next_need(round, margin.room());
   return next;
 }
 
@@ -108,8 +106,7 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
 void Policy::heed_gap(Nanos gap, bool sampled) {
   const bool outlasted = synced_since_ || (last_sampled_ && gap <= sampled_margin_);
   if (!outlasted) lock_.interrupt();
-  if (sampled && last_sampled_)
-    jitter_ += (std::min(std::chrono::abs(gap - period_), kLate) - jitter_) / kJitterSmoothing;
+  if (sampled) jitter_ += (std::min(std::chrono::abs(gap - period_), kLate) - jitter_) / kJitterSmoothing;
   // A young proof has hardly any margin, but a gap only lengthens the span that it rests on.
   if (!outlasted && (!last_sampled_ || gap > kRideThrough + period_)) {
     acquisition_.restart();
@@ -120,8 +117,7 @@ void Policy::heed_gap(Nanos gap, bool sampled) {
     twice_overdue_ = std::max(std::min(overdue, most_overdue_), twice_overdue_ - gap / kGapMemory);
     most_overdue_ = std::max(overdue, most_overdue_ - gap / kGapMemory);
     lock_.waited(twice_overdue_);
-    // Even on an idle host, two stalls may meet in one round and cost it a period more.
-    if (overdue > kDefaultPeriod || jitter_ > kBusyJitter) lock_.waited(gap);
+    if (overdue > 0ns || jitter_ > kBusyJitter) lock_.waited(gap);
   }
 }
 
@@ -150,10 +146,11 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   // A clock that has restarted at a marker has no bound of either kind.
   const bool unsteered = current.free_running ||
                          (current.bound.initial == kUnbounded && current.unchecked.initial == kUnbounded);
+  const bool fresh = now - round.evidence.since() < kRideThrough;
   const StateEstimate target =
       acquisition_
           .aim(round.proved, round.estimate.frequency,
-               {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered, round.fresh()})
+               {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered, fresh})
           .value_or(StateEstimate{now, aim, round.estimate.frequency});
   // One with no bound may be standing or slewing back, and the truth may pass it before this model is shown.
   if (current.bound.initial == kUnbounded) acquisition_.forget_lead();
@@ -179,13 +176,6 @@ Nanos Policy::next_period(const Round& round, Nanos margin, Nanos gap) const {
   Nanos longest = round.proved.at < busy_until_ ? kLongestOwnPeriod : 0ns;
   if (round.evidence.shared()) longest = std::min(kLongestSharedPeriod, age / kRoundsInLine);
   return period_for_margin(doubled_up_to(usual_period_, auto_rate_ ? longest : 0ns), margin);
-}
-
-// A guest passes its trial on ordinary rounds, so it enters with the longer ones in reserve.
-Need Policy::next_need(const Round& round, double room) const {
-  if (!synced_since_) return round.fresh() ? Need::kFirstProof : Need::kNone;
-  const bool useless = round.excess && std::max(round.excess->to_host, round.excess->to_guest) >= room;
-  return useless && period_ == shortest_period(usual_period_) ? Need::kRescue : Need::kNone;
 }
 
 }  // namespace cotime::sync

@@ -7,7 +7,6 @@
 //   3. It enters SYNCED when its holdover margin is long enough (lock_detector.h).
 //   4. Once SYNCED, no model brings the end of SYNCED forward.
 //   5. It asks for as few rounds as keep the margin long, and for fewer while they go unanswered.
-//      It asks for longer rounds where one quick exchange is worth much.
 #pragma once
 
 #include <cstdint>
@@ -23,13 +22,6 @@
 
 namespace cotime::sync {
 
-// What more exchanges in the next round would be for.
-enum class Need : std::uint8_t {
-  kNone,
-  kFirstProof,  // A young proof has few rounds to take its quickest exchanges from.
-  kRescue,      // The margin is short, and the last round did not renew it.
-};
-
 class Policy {
  public:
   struct Round {
@@ -44,7 +36,6 @@ class Policy {
     Nanos expected_gap{};          // See LockDetector.
 
     [[nodiscard]] bool sampled() const { return excess.has_value(); }
-    [[nodiscard]] bool fresh() const { return proved.at - evidence.since() < kRideThrough; }
   };
 
   explicit Policy(const Settings& settings);
@@ -61,7 +52,6 @@ class Policy {
   [[nodiscard]] clock::ClockModel steer(const clock::ClockModel& current, const Round& round);
 
   [[nodiscard]] Nanos period() const { return period_; }
-  [[nodiscard]] Need need() const { return need_; }
 
   // Whether the page's model counts on a shared oscillator. The page may have dropped the last one offered.
   [[nodiscard]] bool rests_on_shared(const clock::ClockModel& current) const {
@@ -75,12 +65,10 @@ class Policy {
   [[nodiscard]] clock::ClockModel seek_lock(const clock::ClockModel& current, const Round& round,
                                             const Margin& margin, double aim);
   [[nodiscard]] Nanos next_period(const Round& round, Nanos margin, Nanos gap) const;
-  [[nodiscard]] Need next_need(const Round& round, double room) const;
 
   Nanos usual_period_;
   bool auto_rate_;
   Nanos period_;
-  Need need_ = Need::kFirstProof;
   bool shared_ = false;                     // What the last model offered rests on.
   std::optional<clock::Line> last_shared_;  // The target of the page's last model that did.
   std::optional<RawTime> synced_since_;

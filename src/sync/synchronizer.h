@@ -85,7 +85,6 @@ class Synchronizer {
   // The time until the next round is needed. Ask after steer. It is settings.period times a power of two,
   // or shortest_period().
   [[nodiscard]] Nanos period() const { return policy_.period(); }
-  [[nodiscard]] Need need() const { return policy_.need(); }
 
   // How long the last model stays SYNCED with no more help. Zero if it is not.
   [[nodiscard]] Nanos holdover_margin() const { return holdover_margin_; }

@@ -311,8 +311,8 @@ TEST_F(Served, RequestsUnderManyNamesShareOneLimitUnlessTheyWereBooked) {
   ASSERT_TRUE(folder_->refresh());
   server_->adopt(folder_->port_table());
   const HostTime instant = reference_.now();
-  const auto flood = [&](int repeats) {
-    for (int repeat = 0; repeat < repeats; ++repeat) {
+  const auto flood = [&] {
+    for (int repeat = 0; repeat < 15; ++repeat) {
       for (const host::Member& member : folder_->port_table().members) {
         const ptp::Exchange request({{member.guest_id, member.port}, 0}, Path::kRing, 0, random_());
         link_.ring().slot(link_.ring().claim()).write(EventPacket::of(request.request()));
@@ -321,10 +321,9 @@ TEST_F(Served, RequestsUnderManyNamesShareOneLimitUnlessTheyWereBooked) {
     }
     return server_->report().requests.ring;
   };
-  // No name is used over 32 times in all, so none meets its own limit.
-  EXPECT_EQ(flood(4), 32U);
+  EXPECT_EQ(flood(), 32U);
   link_.region().next_round_ns = ns(instant);
-  EXPECT_EQ(flood(28), 32U + rounds::Burst::kMostExchanges);
+  EXPECT_EQ(flood(), 32U + rounds::Burst::kExchanges);
 }
 
 TEST_F(Served, ABurstOnALaneIsWatchedInPreferenceToACrowdedRing) {

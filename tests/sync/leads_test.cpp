@@ -68,7 +68,7 @@ TEST(Leads, DoNotGrowWithAStallInTheOnlyExchangeAfterAMarker) {
   rig.freeze(0);
   EXPECT_LT(rig.error(), kMostLeadNs);
   rig.world.to_host = usual;
-  rig.exchanges = rounds::Burst::kMostExchanges;
+  rig.exchanges = rounds::Burst::kExchanges;
   expect_recovery(rig);
 }
 

@@ -61,30 +61,6 @@ TEST(Lock, ALuckySampleIsNotEnough) {
   }
 }
 
-TEST(Lock, LongerRoundsKeepSyncedWhenQuickExchangesGrowRare) {
-  for (int seed = 0; seed < 5; ++seed) {
-    Rig rig(seed);
-    rig.world.to_host = rig.world.to_guest = delay(600, 50);
-    ASSERT_TRUE(rig.run(5).synced_after);
-    rig.world.to_host = seldom_clean(600, 0.001);
-    EXPECT_EQ(rig.run(20).dropouts, 0) << "seed " << seed;
-  }
-}
-
-// A daemon of 0.5.0 would count the rest as a flood.
-TEST(Rounds, AreNoLongerOnTheRingThanTheDaemonAllows) {
-  for (const bool lane : {false, true}) {
-    Settings settings;
-    settings.floors.lane.to_host = 100ns;  // It is then not streamed.
-    Rig rig(1, settings);
-    rig.paths = {.ring = true, .lane = lane};
-    int exchanges = 0;
-    rig.on_sample = [&](const ptp::Sample&) { ++exchanges; };
-    rig.run(1e-6);
-    EXPECT_EQ(exchanges > rounds::Burst::kExchanges, lane);
-  }
-}
-
 // There the bound grows so slowly that a lucky sample gives a long margin with hardly any room.
 TEST(Lock, NorAreLuckySamplesAtTheLimitOnASharedOscillator) {
   int dropouts = 0;

@@ -48,9 +48,9 @@ class Rig {
   Timescale timescale{.id = 1};
   Assurances assurances;
   PerPath<bool> paths{.lane = true};
-  std::size_t exchanges = rounds::Burst::kMostExchanges;  // Those after so many in a round are lost.
-  bool dates_markers = true;                              // A vmclock's are not dated.
-  Nanos publishing_stall{};                               // Between each model's start and its publication.
+  std::size_t exchanges = rounds::Burst::kExchanges;  // Those after so many in a round are lost.
+  bool dates_markers = true;                          // A vmclock's are not dated.
+  Nanos publishing_stall{};                           // Between each model's start and its publication.
   bool drops_publications = false;
   std::function<void(const ptp::Sample&)> on_sample = [](const ptp::Sample&) {};
 

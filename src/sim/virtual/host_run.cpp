@@ -27,8 +27,7 @@ class GuestRun {
         host_{.timescale = kVirtualTimescale,
               .phase = rounds::phase_of(static_cast<std::uint16_t>(guest + 1)),
               .least_period = rounds::least_period(scenario.guests.size()),
-              .reference_on_tsc = 1,
-              .extra_on_ring = rounds::Burst::kMostExtra},
+              .reference_on_tsc = 1},
         assurances_(
             guest::vouch({.oscillator = settings_.oscillator}, scenario.guests.at(guest).launch(), host_)
                 .assurances) {

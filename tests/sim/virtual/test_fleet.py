@@ -123,8 +123,12 @@ def test_with_a_lane_that_path_is_synced_within_3_s_on_many_hosts(tmp_path):
     assert not breaches_on_that_path(tmp_path, "both")
 
 
+@known_bug("lucky-path-enters-late")
 def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
-    assert not breaches_on_that_path(tmp_path, "ring")  # It is not streamed, so it needs more luck.
+    breaches = breaches_on_that_path(tmp_path, "ring")  # With a lane the bug is far rarer.
+    assert {breach["promise"] for breach in breaches} <= {"recovery_3s"}
+    with the_bug():
+        assert not breaches
 
 
 @known_bug("slow-path-and-absent-daemon-enter-late")
