@@ -134,10 +134,11 @@ The earlier line and the learning of asymmetry make shared drawn paths 10 ns wor
 
 ## Undone before the release
 
-All the changes above were taken out again, and are in `experiments/longer_rounds`. Two checks failed with them.
+All the changes above were taken out again, and are in `experiments/longer_rounds`. Three checks failed with them.
 
 - A live run of hard/slow-path.toml, seed 1267993429, had an avoidable dropout: a guest had entered too soon. We did not trace it. We blame the longer rounds since guests on such paths enter more often with them.
 - A guest that floods the ring under 24 names got 189 requests answered each millisecond, and the daemon took a whole core. We take the larger credit of a booking for the cause.
+- After its region was unplugged, a guest wrote to another program's device in `test_only_cotimes_own_devices_are_written_or_believed`, in six runs of six. That test passes at afa75ef, shortly before these changes. We did not trace it.
 
 The fix for an idle host that looks busy after a pause went with them, since it had not been tested alone. It is the first thing to try again.
 The release's figures were measured with the longer rounds, and not again without them.
