@@ -1,8 +1,9 @@
 #!/usr/bin/python3 -B
 """Starts 16 agents among busy guests, and says where their main threads' time went until each was ready.
 
-Usage: dense_start.py AGENT GUESTS_A_CORE NICE, under taskset. NICE is that of each guest's loop. It changes only
-the agent's share within its guest, since a guest is a session: 19 gives it 68 to 1, and the unit 100 to 1.
+Usage: dense_start.py AGENT GUESTS_A_CORE NICE, under taskset. NICE is that of each guest's loop.
+It changes only the agent's share within its guest, since a guest is a session:
+19 gives it 68 to 1, and the unit 100 to 1.
 """
 
 import os
@@ -31,13 +32,15 @@ def measure(index):
 with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
     try:
         for n in range(int(density) * len(cores)):
-            line = f"exec 3<&0; nice -n {nice} timeout --foreground 40 sh -c 'read x; while :; do :; done' <&3 &"
+            line = f"exec 3<&0; nice -n {nice} timeout --foreground 40"
+            line += " sh -c 'read x; while :; do :; done' <&3 &"
             if n < 16:
                 sockets.append(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
                 sockets[n].bind(f"{folder}/notify{n}")
                 sockets[n].settimeout(30)
                 line += f" read x; NOTIFY_SOCKET={folder}/notify{n} COTIME_WATCHDOG=1 exec {agent} --name {n}"
-                line += f" --regions {folder}/regions --clock {folder}/{n}/clock --state {folder}/state{n} 2>/dev/null"
+                line += f" --regions {folder}/regions --clock {folder}/{n}/clock"
+                line += f" --state {folder}/state{n} 2>/dev/null"
             plain = ["taskset", "-c", str(cores[n % len(cores)]), "setpriv", "--bounding-set=-all"]
             guests.append(subprocess.Popen([*plain, "sh", "-c", line], stdin=gate, start_new_session=True))
         time.sleep(1)

@@ -34,7 +34,8 @@ def turn_knobs(choices: str) -> None:
     with open(os.environ["KNOBS"], "r+b") as file:
         for _, choice in zip(range(int(guests) + 1), cycle(choices.split("/"))):
             values = dict(map(int, pair.split("=")) for pair in choice.split(",") if "=" in pair)
-            file.write(struct.pack("32q", *(values.get(number, 0) for number in range(32))).ljust(4096, b"\0"))
+            words = struct.pack("32q", *(values.get(number, 0) for number in range(32)))
+            file.write(words.ljust(4096, b"\0"))
 
 
 def tell_gaps(choices: list[str]) -> None:

@@ -19,7 +19,8 @@ for name, process, thread, core, at, way in re.findall(
     if way == "IN":
         began[thread] = float(at)
     elif thread in began:
-        turns[int(process)].append((began[thread], float(at), "main" if thread == process else name, core, way))
+        who = "main" if thread == process else name
+        turns[int(process)].append((began[thread], float(at), who, core, way))
 waits = []
 for agent, entry in entered.items():
     timing = [turn for turn in turns[agent] if turn[2] == "cotime-timing"]
