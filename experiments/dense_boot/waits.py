@@ -32,5 +32,6 @@ for wait, since, agent in waits[:6]:
     print(f"entered at {entered[agent] - booted:.3f}, waited {wait:.3f} from {since - booted:.3f}")
     for start, end, name, core, way in turns[agent]:
         if since - 0.15 < start < since + wait + 0.01:
-            print(f"  {start - booted:.3f} {name[-6:]} {1e6 * (end - start):.0f}us c{int(core)}{way[3:5]}", end=";")
+            print(f"  {start - booted:.3f} {name[-6:]} {1e6 * (end - start):.0f}us c{int(core)}{way[3:5]}",
+                  end=";")
     print()
