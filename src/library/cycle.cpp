@@ -49,6 +49,13 @@ struct Turn {
   std::uint16_t rung_for;  // The descriptor called for this wait.
 };
 
+// A reading on a cycle's timescale. It is a type of its own, so that it cannot be given out as one of the
+// reference.
+struct CycleReading {
+  cotime_reading on_scale;
+  std::uint64_t run;  // Deadlines rise within one. A new epoch ends it, and so does a break in UTC or TAI.
+};
+
 class Cycle {
  public:
   struct Parameters {
@@ -109,19 +116,19 @@ class Cycle {
     return timer->descriptor();
   }
 
-  // On the cycle's timescale. `woke` is the same moment on the reference.
-  [[nodiscard, gnu::always_inline]] cotime_reading read(cotime_reading& woke) const {
-    return scale_ ? read_on_scale(woke) : woke = reader_.now();
+  // `woke` is the same moment on the reference.
+  [[nodiscard, gnu::always_inline]] CycleReading read(cotime_reading& woke) const {
+    const cotime_reading now = scale_ ? read_on_scale(woke) : woke = reader_.now();
+    return {now, woke.epoch + (now.disruptions - woke.disruptions)};
   }
 
   [[nodiscard]] int recheck(cotime_tick& tick) const {
     if (!hold_.mine() || tick.deadline_ns != last_.get() || !fired_.get()) return COTIME_UNTRUSTED;
     // A new look at the host's clock may put the present a little before the deadline again.
     for (;;) {
-      const cotime_reading now = read(tick.woke);
-      if (is_disrupted(now, tick.woke) || !trusts(reader_, now, parameters_.max_error))
-        return COTIME_UNTRUSTED;
-      const std::int64_t late = now.time_ns - tick.deadline_ns;
+      const CycleReading now = read(tick.woke);
+      if (is_disrupted(now) || !trusts(reader_, now.on_scale, parameters_.max_error)) return COTIME_UNTRUSTED;
+      const std::int64_t late = now.on_scale.time_ns - tick.deadline_ns;
       if (late >= 0) return late <= parameters_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
     }
   }
@@ -157,6 +164,7 @@ class Cycle {
     std::int64_t aim;  // On the clock if that is trusted, else on the counter.
     std::int64_t left;
     std::uint32_t disruptions;  // On the cycle's timescale.
+    std::uint64_t run;
   };
 
   [[nodiscard, gnu::noinline]] cotime_reading read_on_scale(cotime_reading& woke) const {
@@ -188,14 +196,8 @@ class Cycle {
     return COTIME_WAITING;
   }
 
-  // Deadlines rise within a run. A new epoch ends one, and so does a break in UTC or TAI.
-  [[nodiscard]] static std::uint64_t run_of(std::uint32_t disruptions, const cotime_reading& woke) {
-    return woke.epoch + (disruptions - woke.disruptions);
-  }
-
-  [[nodiscard]] bool is_disrupted(const cotime_reading& now, const cotime_reading& woke) const {
-    return had_time_.get() &&
-           (run_of(now.disruptions, woke) != run_.get() || now.disruptions != disruptions_.get());
+  [[nodiscard]] bool is_disrupted(const CycleReading& now) const {
+    return had_time_.get() && (now.run != run_.get() || now.on_scale.disruptions != disruptions_.get());
   }
 
   // For the tick after the one that is about to be given out.
@@ -226,42 +228,46 @@ class Cycle {
 
   // Fills in the tick that would be given now. The spin runs it too, which keeps it warm for the claim.
   [[nodiscard, gnu::noinline]] Prospect look(Punctuality punctuality, cotime_tick& tick) const {
-    const cotime_reading now = read(tick.woke);
-    const Prospect at_once{COTIME_UNTRUSTED, kNone, 0, now.disruptions};
+    const CycleReading reading = read(tick.woke);
+    const std::int64_t now = reading.on_scale.time_ns;
+    const auto prospect = [&](int result, std::int64_t aim, std::int64_t left) {
+      return Prospect{result, aim, left, reading.on_scale.disruptions, reading.run};
+    };
+    const Prospect at_once = prospect(COTIME_UNTRUSTED, kNone, 0);
     const std::int64_t period = parameters_.period;
-    const bool good = trusts(reader_, now, parameters_.max_error);
-    const bool trusted = good && !is_disrupted(now, tick.woke);
-    const std::int64_t last = run_of(now.disruptions, tick.woke) == run_.get() ? last_.get() : kNone;
-    const std::int64_t past = (now.time_ns - parameters_.phase) % period;
-    const std::int64_t newest = now.time_ns - past - (past < 0 ? period : 0);
+    const bool good = trusts(reader_, reading.on_scale, parameters_.max_error);
+    const bool trusted = good && !is_disrupted(reading);
+    const std::int64_t last = reading.run == run_.get() ? last_.get() : kNone;
+    const std::int64_t past = (now - parameters_.phase) % period;
+    const std::int64_t newest = now - past - (past < 0 ? period : 0);
     tick.deadline_ns = trusted ? newest : std::max(newest, (last == kNone ? newest : last) + period);
     tick.missed = last == kNone ? 0 : (tick.deadline_ns - last) / period - 1;
 
     if (!trusted) {
       // Ticks that were used up further ahead of a slow clock would be lacking once it is trusted again.
-      if (tick.deadline_ns > newest + period || now.status == COTIME_UNSYNCED) tick.deadline_ns = 0;
+      if (tick.deadline_ns > newest + period || reading.on_scale.status == COTIME_UNSYNCED)
+        tick.deadline_ns = 0;
       const std::int64_t paced = paced_.get();
       if (paced == kNone) return at_once;
       if (good) {  // Only a clock that stays untrusted is paced. This one can fire at its next tick.
-        tick = {.woke = now};
+        tick = {.woke = tick.woke};
         return at_once;
       }
       const std::int64_t left = paced - ns(reader_.counter().now());
       if (left > period) return at_once;  // The counter has jumped back.
-      return {left > 0 ? int{COTIME_WAITING} : COTIME_UNTRUSTED, paced, left, now.disruptions};
+      return prospect(left > 0 ? int{COTIME_WAITING} : COTIME_UNTRUSTED, paced, left);
     }
     const std::int64_t next = next_.get();
-    if (next == kNone) return {COTIME_WAITING, next, 0, now.disruptions};
-    const std::int64_t left = next - now.time_ns + (punctuality == Punctuality::kBackup ? kHeadStart : 0);
-    const int result = now.time_ns - newest <= parameters_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
-    return {left > 0 ? COTIME_WAITING : result, next, left, now.disruptions};
+    if (next == kNone) return prospect(COTIME_WAITING, next, 0);
+    const std::int64_t left = next - now + (punctuality == Punctuality::kBackup ? kHeadStart : 0);
+    const int result = now - newest <= parameters_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
+    return prospect(left > 0 ? COTIME_WAITING : result, next, left);
   }
 
   // Under the hold: notes that the tick is given out, or starts the schedule.
   void move_on(const Prospect& ahead, const cotime_tick& tick) {
     const std::int64_t period = parameters_.period;
-    const std::uint64_t run = run_of(ahead.disruptions, tick.woke);
-    if (run != run_.get()) last_.set(kNone);
+    if (ahead.run != run_.get()) last_.set(kNone);
     if (ahead.result == COTIME_UNTRUSTED) {
       const bool keeps_pace = ahead.aim != kNone && ahead.left > -period;
       paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
@@ -273,7 +279,7 @@ class Cycle {
       if (ahead.result != COTIME_WAITING) last_.set(tick.deadline_ns);
     }
     if (ahead.result != COTIME_WAITING) fired_.set(ahead.result != COTIME_UNTRUSTED);
-    run_.set(run);
+    run_.set(ahead.run);
     disruptions_.set(ahead.disruptions);
     if (tick.woke.status != COTIME_UNSYNCED) had_time_.set(true);
   }
@@ -351,7 +357,7 @@ int cotime_cycle_fd(cotime_cycle* cycle) {
 
 cotime_reading cotime_cycle_now(cotime_cycle* cycle) {
   cotime_reading on_reference{};
-  return cycle->read(on_reference);
+  return cycle->read(on_reference).on_scale;
 }
 
 int cotime_cycle_recheck(cotime_cycle* cycle, cotime_tick* tick) {

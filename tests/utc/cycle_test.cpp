@@ -48,6 +48,13 @@ class Axis {
     }
   }
 
+  // With no wait meanwhile.
+  void mark_and_recover() {
+    guest.mark();
+    EXPECT_EQ(guest.writer->check(), clock::Disruption::kMarker);
+    for (int round = 0; round < 1000 && now().error_ns > 1000; ++round) pass(2ms);
+  }
+
   [[nodiscard]] cotime_reading now() const { return cotime_cycle_now(cycle.get()); }
 
   Rig host;
@@ -139,6 +146,25 @@ TEST(CycleOnScale, AStepWithNoDaemonIsOneDisruptionOnceTheNextHasLooked) {
     axis.wrong = 0;
     axis.run(100ms);
     EXPECT_EQ(std::tuple(axis.untrusted, axis.wrong, axis.result), std::tuple(1, 0, COTIME_ON_TIME)) << step;
+  }
+}
+
+TEST(CycleOnScale, ASecondDisruptionWithinAPeriodWakesOnTheReferenceAndEndsNoSchedule) {
+  for (const int timescale : {COTIME_UTC, COTIME_TAI}) {
+    Axis axis(kSteadilyFast + event("at = 0.6\nstep_ns = 3000"), timescale);
+    axis.start();
+    axis.run_without_daemon(200ms);
+    axis.run(100ms);
+    for (int marker = 0; marker < 2; ++marker) {
+      axis.mark_and_recover();
+      ASSERT_LE(axis.now().error_ns, 1000);
+      cotime_tick tick{};
+      ASSERT_EQ(cotime_cycle_wait(axis.cycle.get(), &tick), COTIME_UNTRUSTED);
+      EXPECT_EQ(tick.woke.time_ns, cotime_now(axis.clock.get()).time_ns);
+    }
+    axis.untrusted = 0;
+    axis.run(100ms);
+    EXPECT_EQ(std::tuple(axis.untrusted, axis.result), std::tuple(0, COTIME_ON_TIME));
   }
 }
 
