@@ -17,11 +17,27 @@ bool fall_together(const Leg& earlier, const Leg& later) {
            earlier.model.contradictions == later.model.contradictions));
 }
 
-bool raises_a_question(const Leg& before, const Leg& next, Disruption cause) {
-  // Whatever came after a marker was never given a bound.
-  if (!before.is_bounded() || cause == Disruption::kMarker) return false;
+// Readers lost their bound before anything could go wrong.
+bool came_beforehand(const Inquest::Case& change) {
+  return change.cause == Disruption::kMarker ||
+         (change.cause == Disruption::kAlarm && !change.region_lost &&
+          change.next.markers.signal.has_only_warned_since(change.before.markers.signal));
+}
+
+bool raises_a_question(const Inquest::Case& change) {
+  const Leg& before = change.before.next;
+  const Leg& next = change.next.next;
+  if (!before.is_bounded() || came_beforehand(change)) return false;
   return next.model.contradictions > before.model.contradictions || next.model.withdraws != 0 ||
          !next.is_bounded();
+}
+
+// The first generation that the exchange behind the next model leaves unconfirmed, where `so_far` was.
+// Readers go on with the one in force until the next is published, however long the agent is held up.
+std::uint64_t first_unconfirmed(const Terms& before, const Terms& next, std::uint64_t so_far) {
+  const RawTime exchange = next.next.model.checked_at;
+  if (exchange == RawTime::min() || !before.next.is_bounded()) return next.generation;
+  return exchange >= before.published_at ? before.generation : so_far;
 }
 
 RawTime by_its_scale(const Question& question, RawTime now) {
@@ -46,7 +62,7 @@ bool Retractions::include(std::uint64_t generation) const {
 Inquest::Finding Inquest::hear(const Case& change) {
   const Leg& before = change.before.next;
   const Leg& next = change.next.next;
-  const bool raises = raises_a_question(before, next, change.cause);
+  const bool raises = raises_a_question(change);
   const bool upset = change.cause != Disruption::kNone || change.region_lost ||
                      next.model.contradictions > before.model.contradictions;
   // What goes wrong on this page says nothing of the lost one's readings.
@@ -57,7 +73,7 @@ Inquest::Finding Inquest::hear(const Case& change) {
   }
   if (!fall_together(before, next)) {
     const ClockModel& model = next.model;
-    unconfirmed_ = change.next.generation;
+    unconfirmed_ = first_unconfirmed(change.before, change.next, unconfirmed_);
     unconfirmed_from_ =
         aim_at(model, model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at);
   }
@@ -87,7 +103,7 @@ Inquest::Finding Inquest::decide(const Case& change) {
   if (Stretch& stretch = question_.stretch; before.is_bounded() && !question_.inherited)
     stretch.until = std::max(stretch.from, held_time(before.model, change.next.published_at));
   if (next.model.contradictions > before.model.contradictions) return convict();
-  if (change.cause == Disruption::kMarker) {
+  if (came_beforehand(change)) {
     // The counter may rightly have jumped, so no later bound says anything of this one.
     open_ = false;
     return {};

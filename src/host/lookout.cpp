@@ -58,6 +58,7 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool fo
   const bool new_timescale = timescale_.update();
   if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");
   trouble_ = trouble_in(news, new_timescale);
+  trouble_is_ahead_ = trouble_ == ReferenceState::kSuspended && !news.resumed;
 
   Reference::News& told = reference_.news();
   if (trouble_ != ReferenceState::kFine) {
@@ -107,7 +108,7 @@ void Lookout::tell(const Member& member) const {
   if (signal.voided() && !member.mapping->replaced()) host_status.signal_word &= ~records::Signal::kVoid;
 
   if (trouble_ == ReferenceState::kSuspended || trouble_ == ReferenceState::kTscWithdrawn) {
-    if (!signal.held()) host_status.hold_alarm();
+    if (!signal.held()) trouble_is_ahead_ ? host_status.hold_warning() : host_status.hold_alarm();
     return;
   }
   // The hook leaves its notice before it holds an alarm, so this order cannot clear one too soon.

@@ -42,6 +42,7 @@ class Lookout {
   HostCounter counter_;
   Accountant accountant_;
   records::ReferenceState trouble_ = records::ReferenceState::kFine;
+  bool trouble_is_ahead_ = false;
   bool serves_vms_ = false;
 };
 

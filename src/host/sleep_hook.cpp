@@ -12,15 +12,22 @@
 #include "vm/marking.h"
 
 namespace cotime::host {
+namespace {
 
-int hold_alarms(const std::filesystem::path& regions) {
-  const auto hold = [](const std::string& /*guest*/, transport::GuestRegion& region) {
-    region.host_status.hold_alarm();
+int hold_each(const std::filesystem::path& regions, void (records::HostStatus::*how)()) {
+  const auto hold = [how](const std::string& /*guest*/, transport::GuestRegion& region) {
+    (region.host_status.*how)();
     return std::string{};
   };
   platform::survive_lost_pages();
   return regions::notify_guests(vm::sought_guests(platform::honest_path(regions), {}), hold)
       .report("cotime-host");
+}
+
+}  // namespace
+
+int hold_alarms(const std::filesystem::path& regions) {
+  return hold_each(regions, &records::HostStatus::hold_alarm);
 }
 
 int mark_guests(const std::filesystem::path& regions) {
@@ -41,7 +48,7 @@ int run_sleep_hook(bool before, const std::filesystem::path& regions, const std:
         platform::in_held_folder(suspend_notice(folder), platform::announce_suspend);
       return kExitFine;
     });
-    if (before) attempt([&] { return hold_alarms(folder); });
+    if (before) attempt([&] { return hold_each(folder, &records::HostStatus::hold_warning); });
   };
   tell(regions);
   std::set told{regions::daemon_lock_path(std::filesystem::absolute(regions)).lexically_normal()};

@@ -31,6 +31,8 @@ struct Signal {
   // Random, because a count could meet its own saved value after a restore. 0 until the first mark.
   static constexpr std::uint64_t kMarker = (std::uint64_t{1} << 40) - 1;
   static constexpr std::uint64_t kOneAlarm = std::uint64_t{1} << 40;
+  // A *warning* is an alarm that says nothing against the bounds before it. Those count in the upper byte.
+  static constexpr std::uint64_t kOneWarning = std::uint64_t{1} << 48;
   static constexpr std::uint64_t kAlarms = std::uint64_t{0xFFFF} << 40;
   static constexpr std::uint64_t kMarking = std::uint64_t{1} << 56;  // The marker's time is yet to come.
   static constexpr std::uint64_t kHeld = std::uint64_t{1} << 57;     // The alarm stands until it is cleared.
@@ -50,8 +52,11 @@ struct Signal {
   // No clock has a bound while this is false.
   [[nodiscard]] constexpr bool sound() const { return present() && !held() && !voided(); }
 
-  [[nodiscard]] constexpr Signal alarmed() const {
-    return {(word & ~kAlarms) | ((word + kOneAlarm) & kAlarms)};
+  [[nodiscard]] constexpr Signal alarmed(std::uint64_t one = kOneAlarm) const {
+    return {(word & ~kAlarms) | ((word + one) & kAlarms)};
+  }
+  [[nodiscard]] constexpr bool has_only_warned_since(Signal earlier) const {
+    return alarms() != earlier.alarms() && (alarms() - earlier.alarms()) % kOneWarning == 0;
   }
 
   friend bool operator==(const Signal&, const Signal&) = default;
@@ -154,6 +159,8 @@ struct alignas(64) HostStatus {
 
   // The same, and no guest has a bound until clear_alarm().
   void hold_alarm() { alarm_with(Signal::kHeld); }
+  // Likewise, but before anything has happened, as when the host is about to suspend.
+  void hold_warning() { alarm_with(Signal::kHeld, Signal::kOneWarning); }
   void clear_alarm() {
     change([](std::uint64_t word) { return word & ~Signal::kHeld; });
   }
@@ -178,7 +185,10 @@ struct alignas(64) HostStatus {
   void serve(std::uint64_t new_timescale, std::int64_t new_reference) {
     const std::uint64_t before = timescale.load();
     if (before != 0 && before != new_timescale) {
-      raise_alarm();
+      // Only a reference that can be set ends its timescale by a step.
+      const std::int64_t old = reference.load();
+      const bool steady = old == CLOCK_MONOTONIC_RAW || old == CLOCK_MONOTONIC || old == CLOCK_BOOTTIME;
+      alarm_with(0, steady ? Signal::kOneWarning : Signal::kOneAlarm);
       timescale.store(0);
     }
     change([](std::uint64_t word) { return word; });
@@ -211,7 +221,7 @@ struct alignas(64) HostStatus {
   }
 
   // The signal changes and the host's time goes in one step. So no reader has seen a later time than is kept.
-  void alarm_with(std::uint64_t flags) {
+  void alarm_with(std::uint64_t flags, std::uint64_t one = Signal::kOneAlarm) {
     for (;;) {
       bool raised = false;
       std::uint64_t word = signal_word.load();
@@ -219,9 +229,11 @@ struct alignas(64) HostStatus {
       std::int64_t last = host_time_ns.load();
       // Another thread may begin a new timescale meanwhile.
       if (last != 0 && served == timescale.load()) keep(before_alarm, {served, host_time(last)});
+      // Under a hold, nobody has a bound to be wrong about.
+      const Signal next = whole(word).alarmed(Signal{word}.held() ? Signal::kOneWarning : one);
       asm volatile("lock cmpxchg16b %1"
                    : "=@ccz"(raised), "+m"(signal_word), "+a"(word), "+d"(last)
-                   : "b"(whole(word).alarmed().word | flags), "c"(std::int64_t{0})
+                   : "b"(next.word | flags), "c"(std::int64_t{0})
                    : "memory");
       if (raised) break;
     }

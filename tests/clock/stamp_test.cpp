@@ -133,6 +133,7 @@ TEST_F(Stamps, FromAStretchThatIsLaterFoundWrongAreUnbounded) {
     rig.advance(1s);
     publish(rig.counter(), contradictions);
     const cotime_stamp confirmed = stamp();
+    publish(rig.counter(), contradictions);
     rig.advance(8ms);
     const RawTime last_exchange = rig.counter();
     const HostTime began = rig.truth();
@@ -163,9 +164,51 @@ TEST_F(Stamps, FromAStretchThatIsLaterFoundWrongAreUnbounded) {
   }
 }
 
+TEST_F(Stamps, AreNotConfirmedByAnExchangeThatCameBeforeThem) {
+  std::uint32_t contradictions = 0;
+  for (const bool handed_over : {false, true}) {
+    publish(rig.counter(), contradictions);
+    rig.advance(8ms);
+    const RawTime exchange = rig.counter();
+    rig.jump(100us);
+    const cotime_stamp wrong = stamp();
+    ASSERT_EQ(converted(clock, wrong).status, COTIME_SYNCED);
+    if (handed_over) std::filesystem::remove(rig.page);
+    rig.mend();
+    publish(exchange, contradictions);
+    rig.advance(8ms);
+    publish(rig.counter(), ++contradictions);
+    EXPECT_TRUE(distrusted(converted(clock, wrong)));
+  }
+}
+
+TEST_F(Stamps, AreFoundWrongByAnAlarmOnlyIfItCameAfterwards) {
+  records::HostStatus& host = rig.host_status();
+  const auto convicts = [&](const std::function<void()>& alarms) {
+    rig.resync();
+    rig.advance(8ms);
+    publish(rig.counter());
+    const cotime_stamp earlier = stamp();
+    alarms();
+    EXPECT_TRUE(distrusted(now(clock)));
+    if (host.signal().held()) host.lift_alarm({});
+    EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+    const bool found = rig.writer->take_retracted().has_value();
+    EXPECT_EQ(distrusted(converted(clock, earlier)), found);
+    return found;
+  };
+  EXPECT_FALSE(convicts([&] { host.hold_warning(); }));
+  EXPECT_TRUE(convicts([&] { host.hold_alarm(); }));
+  EXPECT_TRUE(convicts([&] { host.raise_alarm(), host.hold_warning(); }));
+  EXPECT_TRUE(convicts([&] { host.serve(++rig.timescale, CLOCK_MONOTONIC_RAW); }));
+  EXPECT_FALSE(convicts([&] { host.serve(++rig.timescale, CLOCK_TAI); }));
+  EXPECT_TRUE(convicts([&] { host.serve(++rig.timescale, CLOCK_TAI); }));
+}
+
 TEST_F(Stamps, AreNotShieldedByExchangesThatWereTooSlowToConfirmThem) {
   publish(rig.counter());
   const cotime_stamp confirmed = stamp();
+  publish(rig.counter());
   rig.advance(8ms);
   const HostTime began = rig.truth();
   publish(rig.counter());
