@@ -153,7 +153,7 @@ bool Writer::commit(const Entry& offer) {
 bool Writer::swap_in_time(const Terms& bend) {
   const Nanos allowed = (bend.from - bend.published_at) / 3;  // For the way to the last look, and after it.
   const HostTime start = time_at(bend.next.model, bend.from);
-  const DeadlineStore attempt(deadline_for(bend, allowed));
+  const DeadlineStore attempt(faults_->real_time(deadline_for(bend, allowed)));
   for (int tries = 0; tries < kAttempts; ++tries) {
     DeadlineStore::watch();
     const Cover found{load(*shared_.ceiling)};

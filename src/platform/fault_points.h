@@ -70,6 +70,9 @@ class FaultPoints {
   // process's do not.
   virtual void sleep_for(Nanos time);
 
+  // How long a timer must run until the counter has advanced by so much. A test's counter may stand still.
+  virtual Nanos real_time(Nanos by_counter) { return by_counter; }
+
   // The agent completed an exchange.
   virtual void exchanged(const ptp::Sample& /*sample*/) {}
 

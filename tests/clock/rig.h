@@ -28,6 +28,9 @@ struct Hook : platform::FaultPoints {
   void looked(platform::Look /*look*/) override {
     if (after_look) after_look();
   }
+  // Otherwise a hold-up of the test would void an offer, and the next would take over later than kLead.
+  Nanos real_time(Nanos by_counter) override { return counter_stands ? 1h : by_counter; }
+  bool counter_stands = false;
   std::function<void(platform::Point)> action;
   std::function<void()> after_look;
 };
@@ -56,6 +59,7 @@ class Rig {
     } file{{platform::CounterHeader::kMagic, platform::ordered_ticks(), 40, 1, {kStart.count()}},
            {0, ticking == Ticking::kRunning ? platform::nominal_tick_scale() : 0}};
     counter_ = make(sources.counter, {reinterpret_cast<const char*>(&file), sizeof file});
+    hook.counter_stands = ticking == Ticking::kByHand;
     vmclock_ = make(sources.vmclock, "VCLK");
     std::filesystem::create_directory(sources.state);
     replace_region();
@@ -106,6 +110,7 @@ class Rig {
   }
   // Where a model that is made now takes over, whether or not the agent has looked since time last passed.
   [[nodiscard]] RawTime next_switch() const {
+    if (sources.counter.empty()) return writer->next_switch();  // The page is on the machine's own counter.
     return writer->current().ceiling != Status::kUnsynced ? std::max(counter(), writer->next_switch())
                                                           : counter();
   }
