@@ -43,7 +43,7 @@ RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& 
 }
 
 void RegionFolder::own() {
-  auto allow_list = std::make_unique<AllowList>(folder_);
+  auto allow_list = std::make_unique<AllowList>(folder_, AllowList::Keeper::kDaemon);
   const auto path = regions::daemon_lock_path(folder_);
   // The file is the same one if it was only cut short.
   if (notes_.get() < 0 || platform::id_of(platform::facts_of(notes_)) != platform::id_of(path)) {
@@ -162,6 +162,7 @@ std::set<std::string> RegionFolder::refused() const {
 
 bool RegionFolder::has_left(const Member& member) {
   if (!member.mapping->replaced()) return false;
+  if (!member.region().host_status.signal().voided()) allow_list_->note_loss(*member.mapping);
   regions::void_region(member.region());
   allow_list_->forget(*member.mapping);
   spdlog::info("guest {} left", member.name);

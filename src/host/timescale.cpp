@@ -10,6 +10,7 @@
 #include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "platform/machine.h"
+#include "regions/allow_list.h"
 #include "regions/entries.h"
 #include "store/database.h"
 #include "transport/identity.h"
@@ -94,6 +95,7 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, const Reference& refere
   // The disk's copy is written later, and so may be of a timescale that has ended.
   auto earlier = read_from(options.regions);
   if (!earlier) earlier = read_from_disk(options.state);
+  if (!earlier || earlier->boot != record_.boot) regions::AllowList(options.regions).note_complete();
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
   keep();

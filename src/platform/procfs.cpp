@@ -12,6 +12,18 @@ namespace cotime::platform {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// The oldest but for the main one, if there is any.
+pid_t live_thread_of(pid_t process) {
+  for (const fs::path& thread : entries_of(proc_folder(process) / "task")) {
+    if (const pid_t id = std::stoi(thread.filename()); id != process) return id;
+  }
+  return process;
+}
+
+}  // namespace
+
 std::vector<fs::path> entries_of(const fs::path& folder) {
   std::vector<fs::path> entries;
   std::error_code error;
@@ -35,10 +47,12 @@ std::map<uid_t, std::vector<pid_t>> processes_by_real_user() {
   std::map<uid_t, std::vector<pid_t>> processes;
   for (const pid_t process : all_processes()) {
     std::ifstream status{proc_folder(process) / "status"};
+    pid_t shown = process;
     for (std::string line; std::getline(status, line);) {
       if (line.starts_with("Name:") && line.ends_with(kDetachedProcess)) break;
+      if (line.starts_with("State:\tZ")) shown = live_thread_of(process);
       if (!line.starts_with("Uid:")) continue;
-      processes[static_cast<uid_t>(std::stoul(line.substr(4)))].push_back(process);
+      processes[static_cast<uid_t>(std::stoul(line.substr(4)))].push_back(shown);
       break;
     }
   }

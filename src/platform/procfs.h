@@ -15,6 +15,7 @@ namespace cotime::platform {
 
 [[nodiscard]] std::vector<pid_t> all_processes();
 // Without those of this name, which only share another's memory: see detached.h.
+// One whose main thread has ended goes by another thread's id, since /proc shows nothing under its own.
 constexpr const char* kDetachedProcess = "cotime-disk";
 [[nodiscard]] std::map<uid_t, std::vector<pid_t>> processes_by_real_user();
 [[nodiscard]] std::filesystem::path proc_folder(pid_t process);

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstdint>
 #include <type_traits>
+#include <vector>
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
@@ -25,6 +26,10 @@ struct AllowedFiles {
   std::array<std::atomic<std::uint64_t>, 2 * transport::kMaxGuests> inodes;  // 0 where free.
 };
 static_assert(sizeof(AllowedFiles) == AllowList::kSize);
+
+// Two more kinds of entry, which no inode will equal.
+constexpr std::uint64_t entry_of_lost(ino_t inode) { return ~std::uint64_t{inode}; }
+constexpr std::uint64_t kComplete = entry_of_lost(0);
 
 Access create_record(const std::filesystem::path& folder) {
   create_folder(folder);
@@ -53,10 +58,11 @@ ino_t name_of(const platform::Mapping& file) {
 
 }  // namespace
 
-AllowList::AllowList(const std::filesystem::path& folder)
+AllowList::AllowList(const std::filesystem::path& folder, Keeper keeper)
     : access_(create_record(folder)),
       file_(map_record(daemon_lock_path(folder), access_)),
-      folder_identity_(identity_of_folder(folder)) {}
+      folder_identity_(identity_of_folder(folder)),
+      keeper_(keeper) {}
 
 template <class Region>
 void AllowList::create(const std::filesystem::path& path) {
@@ -84,7 +90,7 @@ void AllowList::accept(const platform::Mapping& file) {
                      ((size == transport::kRegionSize || size == kPmemFileSize) && cover(name_of(file)));
   if (foreign || !(cover(file.inode()) || known)) check_header<Region>(header, file.path());
   enter(file);
-  if (ring) return;
+  if (ring || (keeper_ == Keeper::kAgent && header.home_folder != 0)) return;
   file.as<Region>().header.home_folder = folder_identity_;
   file.as<Region>().header.home_file = name_of(file);
 }
@@ -98,6 +104,10 @@ void AllowList::forget(const platform::Mapping& file) {
   replace(file.inode(), 0);
   if (std::error_code gone; !std::filesystem::exists(file.path(), gone)) replace(name_of(file), 0);
 }
+
+void AllowList::note_loss(const platform::Mapping& file) { add(entry_of_lost(file.inode())); }
+
+void AllowList::note_complete() { add(kComplete); }
 
 bool AllowList::cover(ino_t inode) const {
   const auto& record = file_.as<AllowedFiles>();
@@ -120,6 +130,29 @@ bool AllowList::replace(ino_t before, ino_t after) {
            std::uint64_t expected = before;
            return entry.load() == before && entry.compare_exchange_strong(expected, after);
          });
+}
+
+ListedFiles::ListedFiles(const std::filesystem::path& folder) {
+  std::vector<std::uint64_t> words(AllowList::kSize / sizeof(std::uint64_t));
+  try {
+    const platform::Descriptor file = open_entry(daemon_lock_path(folder), Access::kRead);
+    if (::pread(file.get(), words.data(), AllowList::kSize, 0) != AllowList::kSize) return;
+  } catch (const std::runtime_error&) {
+    return;
+  }
+  if (words.front() != transport::kRegionVersion) return;
+  entries_ = {words.begin() + 1, words.end()};
+  entries_.erase(0);
+  complete_ = entries_.erase(kComplete) > 0;
+}
+
+bool ListedFiles::has(ino_t inode) const {
+  return entries_.contains(inode) || entries_.contains(entry_of_lost(inode));
+}
+
+void ListedFiles::tick_off(std::string_view name, ino_t inode) {
+  for (const std::uint64_t entry : {transport::identity_of(name), inode, entry_of_lost(inode)})
+    entries_.erase(entry);
 }
 
 template void AllowList::create<transport::RingRegion>(const std::filesystem::path&);

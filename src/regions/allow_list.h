@@ -3,9 +3,12 @@
 // Guests can write over a region's header, and that must keep neither a crashed daemon nor a rebooted agent
 // from coming back. So a file is judged by its header only the first time. The record is the content of the
 // daemon's lock file, which no VM maps.
+//
+// It also tells those who cannot look through every process whether any region has been lost.
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "platform/mapping.h"
 #include "transport/layout.h"
@@ -16,8 +19,11 @@ class AllowList {
  public:
   static constexpr std::size_t kSize = (1 + 2 * std::size_t{transport::kMaxGuests}) * sizeof(std::uint64_t);
 
+  // An agent may know the folder by another path, so its word on a region's home yields to the daemon's.
+  enum class Keeper { kAgent, kDaemon };
+
   // Creates the folder and the record if they are missing. Another user's record is only read.
-  explicit AllowList(const std::filesystem::path& folder);
+  explicit AllowList(const std::filesystem::path& folder, Keeper keeper = Keeper::kAgent);
 
   // Creates a RingRegion or GuestRegion, unless it exists and has not been cut short. It is listed before
   // anybody can see it.
@@ -34,6 +40,12 @@ class AllowList {
 
   void forget(const platform::Mapping& file);
 
+  // For a region that has gone without notice, so that its guest may still have it.
+  void note_loss(const platform::Mapping& file);
+
+  // For the first daemon of a boot: no region can have been served and lost before this record began.
+  void note_complete();
+
   [[nodiscard]] bool replaced() const { return file_.replaced(); }
 
  private:
@@ -44,6 +56,24 @@ class AllowList {
   platform::Access access_;
   platform::Mapping file_;
   std::uint64_t folder_identity_;
+  Keeper keeper_;
+};
+
+// A copy of a folder's record, which is empty if that cannot be read.
+class ListedFiles {
+ public:
+  explicit ListedFiles(const std::filesystem::path& folder);
+
+  // Whether it has, or had, every region that was served since the boot and not duly removed.
+  [[nodiscard]] bool complete() const { return complete_; }
+  [[nodiscard]] bool has(ino_t inode) const;
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+
+  void tick_off(std::string_view name, ino_t inode);
+
+ private:
+  std::set<std::uint64_t> entries_;
+  bool complete_ = false;
 };
 
 }  // namespace cotime::regions

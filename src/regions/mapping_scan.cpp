@@ -4,6 +4,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
@@ -17,14 +18,48 @@ namespace fs = std::filesystem;
 using platform::FileId;
 using platform::id_of;
 
-// By inode, since some file systems give /proc another device than they give stat().
-std::multimap<ino_t, fs::path> regions_open_in(pid_t process) {
-  std::multimap<ino_t, fs::path> links;
-  for (const platform::OpenFile& open : platform::files_open_in(process)) {
-    if (open.name.native().find(kGuestPrefix) != std::string::npos)
-      links.emplace(platform::cached_facts_of(open.link).st_ino, open.link);
+// An agent and QEMU each keep a descriptor. Only root can open a file that is merely mapped.
+class RegionDescriptors {
+ public:
+  explicit RegionDescriptors(pid_t process) : process_(process) {}
+
+  // By inode, since some file systems give /proc another device than they give stat().
+  std::vector<fs::path> links_to(ino_t inode, const std::string& name) {
+    if (name.find(kGuestPrefix) == std::string::npos) return {};
+    if (!open_) open_ = list();
+    std::vector<fs::path> links;
+    for (auto [file, end] = open_->equal_range(inode); file != end; ++file) {
+      if (file->second.name.native().starts_with(name)) links.push_back(file->second.link);
+    }
+    return links;
   }
-  return links;
+
+ private:
+  [[nodiscard]] std::multimap<ino_t, platform::OpenFile> list() const {
+    std::multimap<ino_t, platform::OpenFile> files;
+    for (const platform::OpenFile& open : platform::files_open_in(process_)) {
+      if (open.name.native().find(kGuestPrefix) != std::string::npos)
+        files.emplace(platform::cached_facts_of(open.link).st_ino, open);
+    }
+    return files;
+  }
+
+  pid_t process_;
+  std::optional<std::multimap<ino_t, platform::OpenFile>> open_;
+};
+
+// The number that /proc gives the file system of that folder.
+dev_t mounted_device(const fs::path& folder) {
+  struct statx facts{};
+  ::statx(AT_FDCWD, folder.c_str(), 0, STATX_MNT_ID, &facts);
+  std::ifstream mounts{"/proc/self/mountinfo"};
+  for (std::string line; std::getline(mounts, line);) {
+    std::istringstream fields{line};
+    std::uint64_t mount = 0;
+    std::uint64_t parent = 0;
+    if (fields >> mount >> parent && mount == facts.stx_mnt_id) return read_device(fields);
+  }
+  return id_of(folder).first;
 }
 
 }  // namespace
@@ -44,9 +79,9 @@ MappingScan::MappingScan(Sought sought, fs::path folder)
       packaged_user_(packaged_user()) {
   fs::path mount = folder_;
   while (!fs::exists(mount)) mount = mount.parent_path();
-  device_ = id_of(mount).first;
-  while (mount.has_relative_path() && id_of(mount.parent_path()).first == device_)
-    mount = mount.parent_path();
+  const dev_t device = id_of(mount).first;
+  devices_ = {device, mounted_device(mount)};
+  while (mount.has_relative_path() && id_of(mount.parent_path()).first == device) mount = mount.parent_path();
   // A file system may have been detached to make way for the present one.
   for (const fs::path& top : {fs::path{"/"}, mount}) {
     const auto add = [&](const fs::path& prefix, bool by_alias) {
@@ -100,8 +135,11 @@ std::vector<Candidate> MappingScan::mapped_by(pid_t process, const std::set<File
   std::vector<Candidate> mapped;
   // Any user can have thousands of mappings and descriptors, so each is looked at once.
   std::set<FileId> seen;
-  std::optional<std::multimap<ino_t, fs::path>> descriptors;
+  RegionDescriptors descriptors{process};
   std::ifstream maps{platform::proc_folder(process) / "maps"};
+  // Some systems hide their init even from root, and that is nobody's guest.
+  if (!maps && errno != ENOENT && errno != ESRCH && process != 1)
+    return {{.holder = process, .unread = true}};
   for (std::string line; std::getline(maps, line);) {
     const std::size_t name = line.find('/');
     if (name == std::string::npos) continue;
@@ -113,23 +151,23 @@ std::vector<Candidate> MappingScan::mapped_by(pid_t process, const std::set<File
     FileId id;
     id.first = read_device(fields >> range >> skipped >> skipped >> std::hex);
     fields >> std::dec >> id.second;
-    if (present.contains(id) || !seen.insert(id).second) continue;
+    const bool here = is_our_device(id.first);
+    const auto is_it = [&](const FileId& file) { return file == id || (here && file.second == id.second); };
+    if (!seen.insert(id).second || std::ranges::any_of(present, is_it)) continue;
     const std::string shown = line.substr(name, line.rfind(" (deleted)") - name);
-    const fs::path mapping = platform::proc_folder(process) / "map_files" / range;
-    std::vector<Candidate> named = candidates_of(shown);
-    if (named.empty() && shared && id.first == device_)
-      mapped.push_back({.id = id, .name = shown, .holder = process, .ways = {mapping, shown}});
-    for (Candidate& candidate : named) {
-      candidate.id = id;
+    std::vector<Candidate> candidates = candidates_of(shown);
+    const bool unnamed = candidates.empty() && shared && here;
+    if (unnamed) candidates.push_back({.name = shown});
+    if (candidates.empty()) continue;
+    std::vector<fs::path> ways = descriptors.links_to(id.second, shown);
+    ways.push_back(platform::proc_folder(process) / "map_files" / range);
+    if (unnamed) ways.emplace_back(shown);
+    const FileId examined = id_of(platform::cached_facts_of(ways.front()));
+    for (Candidate& candidate : candidates) {
+      candidate.id = examined.second == id.second ? examined : id;
+      candidate.device = id.first;
       candidate.holder = process;
-      // An agent and QEMU each keep a descriptor. Only root can open a file that is merely mapped.
-      if (!descriptors) descriptors = regions_open_in(process);
-      for (auto [open, end] = descriptors->equal_range(id.second); open != end; ++open) {
-        if (std::error_code closed;
-            fs::read_symlink(open->second, closed).native().starts_with(candidate.name.native()))
-          candidate.ways.push_back(open->second);
-      }
-      candidate.ways.push_back(mapping);
+      candidate.ways = ways;
       mapped.push_back(std::move(candidate));
     }
   }

@@ -11,13 +11,16 @@ namespace cotime::regions {
 
 // A file, as a process maps it or as a folder lists it.
 struct Candidate {
-  platform::FileId id;
+  platform::FileId id;  // As stat() gives it, if the file can be examined.
+  dev_t device = 0;     // As /proc gives it, which differs on btrfs and on overlays.
   std::filesystem::path name;
   std::string guest;
   bool by_alias = false;
-  bool detached = false;  // Its file system is mounted nowhere, so its name is a path from the top of that.
+  bool by_header = false;  // Which has shown it to be from this folder.
+  bool detached = false;   // Its file system is mounted nowhere, so its name is a path from the top of that.
   pid_t holder = 0;
   std::vector<std::filesystem::path> ways;  // Each may open it.
+  bool unread = false;  // No file: it stands for whatever a process that cannot be read may map.
 };
 
 // As /proc writes it: MAJOR:MINOR.
@@ -28,9 +31,8 @@ class MappingScan {
   // `folder` is the sought one, with no link in its path.
   MappingScan(Sought sought, std::filesystem::path folder);
 
-  [[nodiscard]] dev_t device() const {
-    return device_;
-  }  // The folder's, or that of what is left of its path.
+  // The folder's, or that of what is left of its path.
+  [[nodiscard]] bool is_our_device(dev_t device) const { return devices_.contains(device); }
 
   // The names by which QEMUs open regions.
   [[nodiscard]] std::vector<Candidate> aliases() const;
@@ -50,7 +52,7 @@ class MappingScan {
   std::filesystem::path folder_;
   struct stat folder_facts_;
   std::optional<uid_t> packaged_user_;
-  dev_t device_ = 0;
+  std::set<dev_t> devices_;
   std::map<std::string, Candidate>
       prefixes_;  // What /proc may show before a guest's name, and what that says.
 };

@@ -75,6 +75,15 @@ class Round {
               "cannot look through {} in time. A guest there whose region has been deleted is not reached",
               place));
     }
+    // A folder with no record is most often a new one, where there is nothing to void.
+    const bool lost = predecessors.hidden == Predecessors::Hidden::kLostRegion;
+    if (lost || (tell_ && predecessors.hidden == Predecessors::Hidden::kUnknown)) {
+      told.fail(
+          kExitCheckFailed,
+          fmt::format(
+              "{} {} lost a region, and a process that this user cannot read may have it. Run this as root",
+              sought_.folder.string(), lost ? "has" : "may have"));
+    }
     for (const Predecessor& earlier : predecessors.found) {
       guests.insert(earlier.guest);
       if (earlier.reached) told.earlier_files.insert(earlier.id);

@@ -8,6 +8,8 @@
 #include <sstream>
 
 #include "platform/process_search.h"
+#include "records/claim.h"
+#include "regions/allow_list.h"
 #include "regions/mapping_scan.h"
 #include "regions/ownership.h"
 #include "regions/regions.h"
@@ -56,6 +58,7 @@ class Search {
 
   Predecessors run() {
     Predecessors result;
+    if (hidden() == Predecessors::Hidden::kNothing && all_are_at_home()) return result;
     const auto aliases = platform::Patience{platform::kSearchPatience}.await(
         platform::run_detached([scan = scan_] { return scan->aliases(); }));
     if (aliases && aliases->size() <= kMostFilesOfAUser) {
@@ -65,14 +68,18 @@ class Search {
     }
 
     auto processes = platform::processes_by_real_user();
-    if (all_are_as_launched())
-      std::erase_if(processes, [](const auto& of) { return of.first != 0 && of.first != ::geteuid(); });
+    const bool as_launched = all_are_as_launched();
+    bool unread = ::geteuid() != 0;
+    if (as_launched || unread)
+      std::erase_if(processes, [](const auto& of) { return of.first != ::geteuid(); });
     const auto look = [scan = scan_, present = present_, daemon = daemon_](pid_t process) {
       return process == daemon ? std::vector<Candidate>{} : scan->mapped_by(process, present);
     };
     const auto search = platform::search_processes<Candidate>(processes, kMostFilesOfAUser, look);
     for (const Candidate& candidate : search.found) {
-      if (candidate.guest.empty()) {
+      if (candidate.unread) {
+        unread = true;
+      } else if (candidate.guest.empty()) {
         examine_if_moved(candidate);
       } else {
         examine(candidate);
@@ -80,16 +87,40 @@ class Search {
     }
     for (const auto& unseen : search.unseen)
       result.unsearched.push_back("the processes of user " + std::to_string(unseen.first));
+    if (unread && !as_launched) result.hidden = hidden();
     result.found = std::move(found_);
     return result;
   }
 
  private:
+  [[nodiscard]] Predecessors::Hidden hidden() const {
+    ListedFiles lost{folder_};
+    for (const fs::path& file : platform::entries_of(folder_)) {
+      if (const std::string name = file.filename();
+          name.starts_with(kGuestPrefix) || file == ring_path(folder_))
+        lost.tick_off(name, platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW).st_ino);
+    }
+    for (const Predecessor& earlier : found_)
+      lost.tick_off(std::string{kGuestPrefix} + earlier.guest, earlier.id.second);
+    if (!lost.empty()) return Predecessors::Hidden::kLostRegion;
+    return lost.complete() ? Predecessors::Hidden::kNothing : Predecessors::Hidden::kUnknown;
+  }
+
+  // Each named guest has taken up the region that is in the folder.
+  [[nodiscard]] bool all_are_at_home() const try {
+    return sought_.guests && std::ranges::includes(present_, sought_.launched) &&
+           std::ranges::all_of(*sought_.guests, [this](const std::string& guest) {
+             const auto region =
+                 map_unchecked<transport::GuestRegion>(guest_path(folder_, guest), platform::Access::kRead);
+             return region.as<records::Claim>(records::kClaimOffset).page % 2 == 1;
+           });
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+
   // Root's records then say which file each of these VMs has, so no other user can add anything.
   [[nodiscard]] bool all_are_as_launched() const {
-    return sought_.guests &&
-           std::ranges::all_of(sought_.launched,
-                               [this](const FileId& file) { return present_.contains(file); }) &&
+    return sought_.guests && std::ranges::includes(present_, sought_.launched) &&
            std::ranges::all_of(*sought_.guests, [this](const std::string& guest) {
              return sought_.launched.contains(
                  id_of(platform::cached_facts_of(guest_path(folder_, guest), AT_SYMLINK_NOFOLLOW)));
@@ -110,13 +141,15 @@ class Search {
 
   // Whether the name means here what it means to the holder. `linked`: the file is known to have some name.
   [[nodiscard]] bool is_from_here(const Candidate& candidate, bool linked) const {
-    if (sought_.launched.contains(candidate.id) || has_its_name(candidate)) return true;
-    const dev_t device = candidate.id.first;
+    if (candidate.by_header || sought_.launched.contains(candidate.id) || has_its_name(candidate))
+      return true;
+    const dev_t device = candidate.device;
     // Even a process of ours may have been lent a container's region.
     if (shares_our_mounts(candidate.holder))
-      return candidate.detached || device == scan_->device() || lies_under(folder_, device, false);
+      return candidate.detached || scan_->is_our_device(device) || lies_under(folder_, device, false);
     // A container's own folder may be any folder of ours, and the whole container may be on our disk.
-    return device == scan_->device() ? !linked : lies_under(folder_, device, true);
+    return scan_->is_our_device(device) ? !linked || listed_.has(candidate.id.second)
+                                        : lies_under(folder_, device, true);
   }
 
   void examine(const Candidate& candidate) {
@@ -133,26 +166,36 @@ class Search {
       known->holders.push_back(candidate.holder);
   }
 
-  // The region or its folder may have been renamed, which only its header can show.
+  // The region or its folder may have been renamed, or have another name for its holder.
   void examine_if_moved(Candidate candidate) try {
     for (const fs::path& way : candidate.ways) {
       const Descriptor place{::open(way.c_str(), O_PATH | O_CLOEXEC)};
       if (place.get() < 0) continue;
       const fs::path itself = platform::path_of(place);
       const struct stat facts = platform::cached_facts_of(itself);
-      if (id_of(facts) != candidate.id || !S_ISREG(facts.st_mode) || !scan_->may_own(facts.st_uid, candidate))
+      if (facts.st_ino != candidate.id.second || !S_ISREG(facts.st_mode) ||
+          !scan_->may_own(facts.st_uid, candidate))
         return;
-      const auto home = home_file_in(Descriptor::open(itself, O_RDONLY | O_NONBLOCK), folder_identity_);
-      if (!home || !shares_our_mounts(candidate.holder)) return;
-      // A container's daemon may know its own folder by our folder's path.
-      if (daemon_of(candidate.name.parent_path()).value_or(daemon_) != daemon_) return;
-      candidate.guest = guest_at_home(*home, candidate.name.filename());
+      const auto home = home_of(Descriptor::open(itself, O_RDONLY | O_NONBLOCK));
+      if (!home || !has_left_here(candidate, home->folder, facts.st_nlink > 0)) return;
+      candidate.guest = guest_at_home(home->file, candidate.name.filename());
       candidate.ways = {itself};
+      candidate.by_header = true;
       if (!candidate.guest.empty()) examine(candidate);
       return;
     }
   } catch (const std::system_error&) {
     return;  // It is another user's.
+  }
+
+  [[nodiscard]] bool has_left_here(const Candidate& candidate, std::uint64_t home, bool linked) const {
+    const bool listed = listed_.has(candidate.id.second);
+    if (home != folder_identity_) return listed && !linked;
+    if (listed || !linked) return true;
+    // A container's daemon may know its own folder by our folder's path.
+    const bool in_sight = shares_our_mounts(candidate.holder) || has_its_name(candidate);
+    return in_sight ? daemon_of(candidate.name.parent_path()).value_or(daemon_) == daemon_
+                    : !listed_.complete();
   }
 
   // Empty if that guest is not sought. One whose name is lost goes by its file's.
@@ -212,6 +255,7 @@ class Search {
   const Reach& reach_;
   fs::path folder_;
   std::uint64_t folder_identity_ = identity_of_folder(folder_);
+  ListedFiles listed_{folder_};
   pid_t daemon_;
   std::shared_ptr<const MappingScan> scan_;
   std::set<FileId> present_;

@@ -40,6 +40,8 @@ using Reach = std::function<void(const std::string& guest, const platform::Descr
 struct Predecessors {
   std::vector<Predecessor> found;
   std::vector<std::string> unsearched;  // In words: what other users have made too slow to look through.
+  // What may be in the processes that this user cannot read, by the folder's record.
+  enum class Hidden { kNothing, kUnknown, kLostRegion } hidden = Hidden::kNothing;
 };
 
 [[nodiscard]] Predecessors reach_predecessors(const Sought& sought, const Reach& reach);

@@ -136,11 +136,10 @@ std::uint64_t identity_of_folder(const std::filesystem::path& folder) {
   return transport::identity_of((weakly_canonical(absolute(folder / ".")) / "entry").parent_path().native());
 }
 
-std::optional<std::uint64_t> home_file_in(const platform::Descriptor& file, std::uint64_t folder) {
-  if (!has_magic<transport::GuestRegion>(file) ||
-      word_at(file, offsetof(transport::RegionHeader, home_folder)) != folder)
-    return std::nullopt;
-  return word_at(file, offsetof(transport::RegionHeader, home_file));
+std::optional<Home> home_of(const platform::Descriptor& file) {
+  if (!has_magic<transport::GuestRegion>(file)) return std::nullopt;
+  return Home{word_at(file, offsetof(transport::RegionHeader, home_folder)),
+              word_at(file, offsetof(transport::RegionHeader, home_file))};
 }
 
 bool is_guest_region(const platform::Descriptor& file) {

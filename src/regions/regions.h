@@ -73,9 +73,12 @@ template <class Region>
 // What a region in that folder has as its RegionHeader::home_folder.
 [[nodiscard]] std::uint64_t identity_of_folder(const std::filesystem::path& folder);
 
-// The RegionHeader::home_file of a guest's region that was last served from the folder of that identity.
-[[nodiscard]] std::optional<std::uint64_t> home_file_in(const platform::Descriptor& file,
-                                                        std::uint64_t folder);
+// Where a guest's region was last served, as its header has it. Empty for any other file.
+struct Home {
+  std::uint64_t folder = 0;
+  std::uint64_t file = 0;
+};
+[[nodiscard]] std::optional<Home> home_of(const platform::Descriptor& file);
 
 // Makes the header this build's again, after a guest wrote over it.
 template <class Region>

@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import pytest
+from prerequisites import require_root
 from rig import PREFIX, cotime, run, wait_for
 
 PMEM_OFFSET = 2 << 20
@@ -65,6 +66,8 @@ def sleep_hook(plant, *flags, expect=0):
 
 @contextlib.contextmanager
 def lost(plant, device, what):
+    if what == "folder":
+        require_root()
     device.alias.unlink()
     device.path.unlink()
     if what == "folder":
@@ -101,6 +104,8 @@ def test_a_deleted_region_is_still_found_once_its_alias_has_gone_to_a_new_one(pl
 @pytest.mark.parametrize("what", ["region", "folder"])
 @pytest.mark.parametrize("who", ["--all", "press"])
 def test_a_mark_reaches_a_region_that_was_renamed(plant, press, who, what):
+    if what == "folder":
+        require_root()
     press.memory.close()
     press.alias.unlink()
     moved = press.path if what == "region" else plant.regions
@@ -114,6 +119,7 @@ def test_a_mark_reaches_a_region_that_was_renamed(plant, press, who, what):
 
 
 def test_a_mark_leaves_the_region_of_another_folder_alone(plant, press):
+    require_root()
     (plant.regions / "other").mkdir()
     cotime("mark", "--all", "--regions", plant.regions / "other")
     assert press.signal() % 2**40 == 0 and not press.signal() & VOID

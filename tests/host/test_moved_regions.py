@@ -14,7 +14,8 @@ IN_THE_DEFAULT = '"$cotime" provision press >/dev/null || exit 99'
 
 
 def mark(words, *steps, expect=0):
-    private = need("unshare", "--user", "--map-root-user", "--mount")
+    # This root could not read the machine's other processes, and would say so.
+    private = need("unshare", "--user", "--map-root-user", "--pid", "--fork", "--mount-proc")
     script = "\n".join([HOST, *steps, f'"$cotime" mark {words}'])
     return run(*private, "sh", "-c", script, "sh", PREFIX / "bin/cotime", expect=expect, timeout=60)
 

@@ -1,0 +1,113 @@
+"""`cotime mark` reaches whoever has a lost region, or fails. It takes no region in use for a lost one."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from prerequisites import require, require_root
+from rig import PREFIX, cotime, wait_for
+from test_lesser_users import DAEMON, as_user, hold
+from test_marking import VOID, Device
+
+
+@pytest.fixture
+def press(plant):
+    """A region that is being served, and that this process does not map."""
+    require_root()
+    os.chown(plant.regions, DAEMON, DAEMON)
+    plant.folder.chmod(0o755)
+    device = Device(plant, "press", "ivshmem")
+    device.memory.close()
+    device.alias.unlink()
+    plant.start_daemon()
+    wait_for(device.is_served, 10, "service")
+    yield device
+    device.file.close()
+
+
+def mark_as_owner(plant, who):
+    tool = shutil.copy(PREFIX / "bin/cotime", plant.folder)  # The build may be out of its reach.
+    return subprocess.run([tool, "mark", who, "--regions", plant.regions], capture_output=True, text=True,
+                          check=False, **as_user(DAEMON))
+
+
+def mapping(path):
+    return f"file = open('{path}', 'r+b'); memory = mmap.mmap(file.fileno(), 0)"
+
+
+@pytest.mark.parametrize("who", ["--all", "press"])
+@pytest.mark.parametrize("bound", ["folder", "file"])
+@pytest.mark.parametrize("loss", ["deleted", "renamed", "emptied"])
+def test_a_container_that_knows_the_region_by_another_path_is_reached(plant, press, who, bound, loss):
+    place = plant.folder / "inside"
+    place.mkdir() if bound == "folder" else place.touch()
+    bind = f'mount --bind {plant.regions if bound == "folder" else press.path} {place} && exec "$@"'
+    hold(plant, 0, mapping(place / "guest-press" if bound == "folder" else place),
+         "unshare", "--mount", "sh", "-c", bind, "sh")
+    plant.kill(plant.daemon)
+    press.path.rename(plant.regions / "aside") if loss == "renamed" else press.path.unlink()
+    if loss == "emptied":
+        (plant.regions / "daemon.lock").unlink()
+    cotime("mark", who, "--regions", plant.regions)
+    assert press.has_dated_marker() and press.signal() & VOID
+
+
+def test_a_process_whose_main_thread_has_ended_is_reached(plant, press):
+    holder = hold(plant, 0, f"{mapping(press.path)}\nimport ctypes, threading\nprint(flush=True)\n"
+                            "threading.Thread(target=signal.pause).start(); ctypes.CDLL(None).syscall(60, 0)")
+    wait_for(lambda: not os.path.exists(f"/proc/{holder.pid}/exe"), 10, "the main thread's end")
+    plant.kill(plant.daemon)
+    press.path.unlink()
+    cotime("mark", "--all", "--regions", plant.regions)
+    assert press.has_dated_marker()
+
+
+@pytest.mark.parametrize("loss", ["seen", "unseen", "folder", "folder and daemon"])
+def test_a_user_who_cannot_look_everywhere_fails_once_a_region_is_lost(plant, press, loss):
+    hold(plant, 0, mapping(press.path))
+    assert mark_as_owner(plant, "--all").returncode == mark_as_owner(plant, "press").returncode == 0
+    if loss != "seen":
+        plant.kill(plant.daemon)
+    for name in ["guest-press"] + ["daemon.lock", "timescale"] * ("folder" in loss):
+        (plant.regions / name).unlink()
+    if loss == "seen":
+        wait_for(lambda: press.signal() & VOID, 10, "the daemon to see the loss")
+    if loss == "folder and daemon":
+        plant.start_daemon()
+        wait_for((plant.regions / "timescale").exists, 10, "the new daemon")
+    result = mark_as_owner(plant, "--all")
+    assert result.returncode == 1 and "as root" in result.stderr
+
+
+def test_a_region_that_was_duly_removed_is_no_loss(plant, press):
+    press.file.close()
+    plant.on_host("provision", "press", "--remove")
+    wait_for(lambda: mark_as_owner(plant, "--all").returncode == 0, 10, "the daemon to see the removal")
+
+
+def test_marking_one_guest_looks_through_no_process_while_nothing_is_lost(plant):
+    """A pipe stands in for the maps of a process, so a look at it would never end."""
+    require_root()
+    plant.start_daemon()
+    plant.boot("press")
+    os.mkfifo(plant.folder / "pipe")
+    mount = f'mount --bind {plant.folder}/pipe /proc/{os.getpid()}/maps && exec "$@"'
+    subprocess.run(["unshare", "--mount", "sh", "-c", mount, "sh", PREFIX / "bin/cotime", "mark", "press",
+                    "--regions", plant.regions], timeout=20, check=True)
+
+
+def test_a_region_in_use_on_an_overlay_is_marked_once(plant):
+    require_root()
+    lower, upper, work, merged = (plant.folder / "lower", *(plant.regions / name for name in "abc"))
+    for folder in lower, upper, work, merged:
+        folder.mkdir()
+    mount = (f"mount -t tmpfs none {lower} && mount -t overlay none {merged} "
+             f"-o xino=off,lowerdir={lower},upperdir={upper},workdir={work}")
+    require(subprocess.call(["unshare", "--mount", "sh", "-c", mount]) == 0, "overlays")
+    holder = hold(plant, 0, mapping(merged / "guest-press"), "unshare", "--mount", "sh", "-c",
+                  f'{mount} && "$0" provision press --regions {merged} >&2 && exec "$@"',
+                  PREFIX / "bin/cotime")
+    result = subprocess.run(["nsenter", "--mount", "--target", str(holder.pid), PREFIX / "bin/cotime", "mark",
+                             "--all", "--regions", merged], capture_output=True, text=True, check=True)
+    assert (result.stdout, result.stderr) == ("press: marker 1\n", "")
