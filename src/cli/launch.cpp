@@ -9,13 +9,14 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstdlib>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
-#include "base/blocked_signals.h"
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
 #include "platform/program.h"
@@ -73,6 +74,32 @@ bool gains_rights(const std::filesystem::path& path) {
          (::getuid() != 0 && ::getxattr(path.c_str(), "security.capability", nullptr, 0) > 0);
 }
 
+// Gives this process the signal, with its default action.
+void suffer(int signal) {
+  static_cast<void>(std::signal(signal, SIG_DFL));
+  sigset_t one;
+  ::sigemptyset(&one);
+  ::sigaddset(&one, signal);
+  static_cast<void>(std::raise(signal));
+  ::sigprocmask(SIG_UNBLOCK, &one, nullptr);
+  ::sigprocmask(SIG_BLOCK, &one, nullptr);
+}
+
+// Unless a SIGCONT has come meanwhile, which a stop would discard.
+void stop_by(int signal) {
+  sigset_t pending;
+  ::sigpending(&pending);
+  if (::sigismember(&pending, SIGCONT) == 0) suffer(signal);
+}
+
+void pass_on(const siginfo_t& sent, pid_t child) {
+  // A terminal signals the program itself, but for a hang-up, of which it tells the session's leader alone.
+  const bool ours_alone = sent.si_code <= 0 ? sent.si_pid != child && sent.si_pid != ::getpid()
+                                            : sent.si_signo == SIGHUP && ::getsid(0) == ::getpid();
+  if (!ours_alone) return;
+  sent.si_code == SI_QUEUE ? ::sigqueue(child, sent.si_signo, sent.si_value) : ::kill(child, sent.si_signo);
+}
+
 }  // namespace
 
 void require_reachable(const std::string& program) {
@@ -91,49 +118,49 @@ void require_reachable(const std::string& program) {
         fmt::format("a preloaded library cannot put {} on the schedule: it {}", path.string(), obstacle));
 }
 
-int supervise(std::vector<std::string> command, Nanos delay, const std::function<void()>& look) {
-  sigset_t awaited = all_signals_but_faults();
-  for (const int stop : {SIGTSTP, SIGTTIN, SIGTTOU})
-    ::sigdelset(&awaited, stop);  // The shell must see us stop.
+int supervise(std::vector<std::string> command, Nanos interval, const std::function<void()>& look) {
+  sigset_t awaited;
+  ::sigfillset(&awaited);
+  sigset_t while_looking = awaited;
+  ::sigdelset(&while_looking, SIGBUS);  // By which a read of the clock survives a file that is cut.
   sigset_t usual_mask;
   ::sigprocmask(SIG_BLOCK, &awaited, &usual_mask);
   const auto usual_action = std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, the status is lost.
-  const pid_t parent = ::getpid();
   const pid_t child = platform::start_program(std::move(command), [&] {
     static_cast<void>(std::signal(SIGCHLD, usual_action));
     ::sigprocmask(SIG_SETMASK, &usual_mask, nullptr);
   });
 
-  std::optional<Nanos> look_at = read_clock(CLOCK_MONOTONIC) + delay;
-  int status = 0;
-  while (::waitpid(child, &status, WNOHANG) == 0) {
+  int asked_to_stop = 0;
+  bool stopped = false;
+  for (Nanos look_at = read_clock(CLOCK_MONOTONIC) + interval;;) {
+    if (int status = 0; ::waitpid(child, &status, WNOHANG | WUNTRACED | WCONTINUED) != 0) {
+      if (!WIFSTOPPED(status) && !WIFCONTINUED(status)) return status;
+      stopped = WIFSTOPPED(status);
+    }
+    // The shell must see us stop. But whoever has stopped only the program will continue only that.
+    if (stopped && asked_to_stop != 0) stop_by(std::exchange(asked_to_stop, 0));
     siginfo_t sent{};
-    const timespec left =
-        to_timespec(std::max(look_at.value_or(Nanos{}) - read_clock(CLOCK_MONOTONIC), Nanos{}));
-    const int signal = ::sigtimedwait(&awaited, &sent, look_at ? &left : nullptr);
-    // A terminal signals the program itself, but for a hang-up, of which it tells the session's leader alone.
-    const bool ours_alone = sent.si_code <= 0 ? sent.si_pid != child && sent.si_pid != parent
-                                              : signal == SIGHUP && ::getsid(0) == parent;
-    if (signal > 0 && ours_alone) {
-      ::kill(child, signal);
-    } else if (signal < 0 && errno == EAGAIN) {
-      look_at.reset();
+    const timespec left = to_timespec(std::max(look_at - read_clock(CLOCK_MONOTONIC), Nanos{}));
+    const int signal = ::sigtimedwait(&awaited, &sent, &left);
+    if (signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU) asked_to_stop = signal;
+    if (signal == SIGCONT) asked_to_stop = 0;
+    if (signal > 0) {
+      pass_on(sent, child);
+    } else {
+      ::sigprocmask(SIG_SETMASK, &while_looking, nullptr);
       look();
+      ::sigprocmask(SIG_SETMASK, &awaited, nullptr);
+      look_at = read_clock(CLOCK_MONOTONIC) + interval;
     }
   }
-  return status;
 }
 
 int end_likewise(int status) {
   if (WIFEXITED(status)) return WEXITSTATUS(status);
   const int signal = WTERMSIG(status);
   ::prctl(PR_SET_DUMPABLE, 0);  // Our core would replace the program's.
-  static_cast<void>(std::signal(signal, SIG_DFL));
-  sigset_t one;
-  ::sigemptyset(&one);
-  ::sigaddset(&one, signal);
-  ::sigprocmask(SIG_UNBLOCK, &one, nullptr);
-  static_cast<void>(std::raise(signal));
+  suffer(signal);
   return 128 + signal;  // A container's first process survives that.
 }
 

@@ -12,9 +12,10 @@ namespace cotime::cli {
 // Throws BadInput if the program cannot be found, or if a preloaded library would not reach its calls.
 void require_reachable(const std::string& program);
 
-// Runs the command, and passes on the signals that this process is sent. Calls `look` once, if the command
-// still runs after `delay`. Returns its wait status.
-[[nodiscard]] int supervise(std::vector<std::string> command, Nanos delay, const std::function<void()>& look);
+// Runs the command, and passes on the signals that this process is sent. Calls `look` at least once in each
+// `interval`. Returns its wait status.
+[[nodiscard]] int supervise(std::vector<std::string> command, Nanos interval,
+                            const std::function<void()>& look);
 
 // Returns the exit code in a wait status, or ends this process by the signal in it.
 [[nodiscard]] int end_likewise(int status);

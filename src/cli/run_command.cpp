@@ -8,12 +8,14 @@
 #include <cstdlib>
 
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "cli/commands.h"
 #include "cli/launch.h"
 #include "cli/reading.h"
 #include "cli/run_options.h"
 #include "cli/run_report.h"
+#include "cli/run_watch.h"
 #include "platform/mapping.h"
 
 namespace cotime::cli {
@@ -57,6 +59,10 @@ void add_preload() {
     throw std::runtime_error("LD_PRELOAD cannot name a path that has a space or a colon: " + library);
   const char* const others = std::getenv("LD_PRELOAD");
   ::setenv("LD_PRELOAD", (others != nullptr ? fmt::format("{}:{}", others, library) : library).c_str(), 1);
+  // AddressSanitizer ends a program if any library comes before its own, lest that hide its allocator.
+  const char* const options = std::getenv("ASAN_OPTIONS");
+  ::setenv("ASAN_OPTIONS",
+           fmt::format("verify_asan_link_order=0:{}", options != nullptr ? options : "").c_str(), 1);
 }
 
 // The standard output is the program's. A log that cannot be written must not end it.
@@ -81,6 +87,7 @@ int run_on_schedule(const run::Schedule& schedule, const RunArguments& arguments
   auto& ledger = mapping.as<run::Ledger>();
   ledger.token = random_word();
   ledger.schedule = schedule;
+  ledger.commands_namespace = run::TimeNamespace::own().value_or(run::TimeNamespace{});
   std::filesystem::absolute(arguments.clock)
       .string()
       .copy(ledger.clock_page.data(), ledger.clock_page.size() - 1);
@@ -88,8 +95,14 @@ int run_on_schedule(const run::Schedule& schedule, const RunArguments& arguments
            1);
   add_preload();
 
-  const Nanos time_to_lock = std::chrono::seconds{5} + 4 * Nanos{schedule.period};
-  const int status = supervise(arguments.program, time_to_lock, [&] { say_aside(run_warnings(ledger)); });
+  RunWatch watch(ledger, memory.get());
+  Nanos warn_at = read_clock(CLOCK_MONOTONIC) + std::chrono::seconds{5} + 4 * Nanos{schedule.period};
+  const int status = supervise(arguments.program, RunWatch::kInterval, [&] {
+    watch.look();
+    if (read_clock(CLOCK_MONOTONIC) < warn_at) return;
+    warn_at = Nanos::max();
+    say_aside(run_warnings(ledger));
+  });
   say_aside(run_report(ledger, arguments.json));
   return end_likewise(status);
 }

@@ -34,7 +34,8 @@ struct ThreadStatus {
 }
 
 // Those that the program was started with, as from a container or a service manager.
-const std::optional<int> filters_at_load = this_threads_status().filters;
+// It is known before any constructor opens a clock.
+[[gnu::init_priority(101)]] const std::optional<int> filters_at_load = this_threads_status().filters;
 
 }  // namespace
 

@@ -1,13 +1,19 @@
-# What the command shares with the library: ledger.h.
-add_library(cotime_run INTERFACE)
-target_link_libraries(cotime_run INTERFACE cotime_base)
+# What the command shares with the library.
+add_library(cotime_run STATIC ledger.cpp pace.cpp rhythm.cpp)
+target_link_libraries(cotime_run PUBLIC cotime_library)
+target_compile_options(cotime_run PRIVATE -mcx16)
 
-# The command looks for it in a folder beside libcotime.
-add_library(cotime-run MODULE loop.cpp program_clock.cpp session.cpp sleeps.cpp timed_waits.cpp timers.cpp)
-target_link_libraries(cotime-run PRIVATE cotime::cotime cotime_run ${CMAKE_DL_LIBS})
+# The command looks for it in a folder beside libcotime. It has that library and the C++ runtime inside it, and
+# hidden, so that it takes the place of none that the program brings.
+add_library(cotime-run MODULE aim.cpp loop.cpp program_clock.cpp raw_calls.cpp replaced.cpp sleeps.cpp
+                              timed_waits.cpp timer.cpp timers.cpp trust.cpp session.cpp $<TARGET_OBJECTS:cotime>)
+target_link_libraries(cotime-run PRIVATE cotime_run ${CMAKE_DL_LIBS})
 # Fortified headers would define read() themselves. A preloaded library's thread-local storage is always static.
 target_compile_options(cotime-run PRIVATE -U_FORTIFY_SOURCE -ftls-model=initial-exec)
-target_link_options(cotime-run PRIVATE LINKER:--as-needed LINKER:-z,now LINKER:-z,defs)
-set_target_properties(cotime-run PROPERTIES CXX_VISIBILITY_PRESET hidden INSTALL_RPATH "$ORIGIN/.."
+target_link_options(cotime-run PRIVATE -static-libstdc++ -static-libgcc LINKER:--exclude-libs,ALL
+                                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
+                                       LINKER:-Bsymbolic-functions,--gc-sections,--as-needed,-z,now,-z,defs)
+set_target_properties(cotime-run PROPERTIES CXX_VISIBILITY_PRESET hidden
+                                            LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                                             LIBRARY_OUTPUT_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/cotime)
 install(TARGETS cotime-run DESTINATION ${CMAKE_INSTALL_LIBDIR}/cotime)

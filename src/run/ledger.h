@@ -6,6 +6,7 @@
 #include <atomic>
 #include <climits>
 #include <cstdint>
+#include <optional>
 
 namespace cotime::run {
 
@@ -36,7 +37,35 @@ struct Tally {
   std::atomic<std::uint64_t> on_time;
   std::atomic<std::uint64_t> late;  // Or never waited for.
   std::atomic<std::uint64_t> untrusted;
-  std::atomic<std::uint64_t> off_schedule;  // Absolute sleeps that were for no tick.
+  std::atomic<std::uint64_t> off_schedule;  // Absolute sleeps and expiries that were for no tick.
+};
+
+// What the program's clock is kept in step with: a loop of this period, or none if that is 0. The clock is
+// ahead of the schedule's timescale by `shift`, and by a whole number of that loop's ticks.
+struct alignas(16) Lead {
+  std::int64_t period;
+  std::int64_t shift;
+
+  bool operator==(const Lead&) const = default;
+};
+
+// Whether a process has had the signal of lost trust. The process or the command sends it, whichever changes
+// this first.
+struct alignas(8) Notice {
+  std::uint32_t owner;  // The number of one of its loops. 0 if nobody has had this place.
+  std::uint32_t turn;   // Odd from a signal until the process finds the clock trusted.
+
+  [[nodiscard]] bool told() const { return turn % 2 != 0; }
+  [[nodiscard]] Notice next(bool tells) const { return {owner, turn + (tells == told() ? 2 : 1)}; }
+};
+
+// By how much a time namespace has set its clocks ahead.
+struct TimeNamespace {
+  std::int64_t monotonic;
+  std::int64_t boottime;
+
+  // The caller's. Empty if /proc does not say.
+  [[nodiscard]] static std::optional<TimeNamespace> own();
 };
 
 struct Ledger {
@@ -44,15 +73,41 @@ struct Ledger {
   Schedule schedule;
   std::array<char, PATH_MAX> clock_page;
 
-  // See program_clock.h.
+  TimeNamespace commands_namespace;
+
+  // See pace.h.
   alignas(64) std::atomic<std::int64_t> offset;
-  std::atomic<std::uint64_t> leader;
-  std::atomic<std::int64_t> led_until;
+  alignas(64) Lead lead;
+  std::atomic<std::int64_t>
+      lead_due;                     // On the program's clock: the next tick that such a loop will wait for.
+  std::atomic<bool> lead_unproven;  // A timer has stepped the clock, and no leader has come round since.
+  std::atomic<double> drift;        // The share by which the kernel's clock is faster than the schedule's.
+  std::atomic<bool> trusted;        // At the command's last look.
+
+  // For each moved clock, the latest that any process has read.
+  alignas(64) std::array<std::atomic<std::int64_t>, 3> latest;
+
+  // One for each process that has a loop. It locks that byte of the file, so the kernel says who it is.
+  alignas(64) std::array<std::atomic<Notice>, 256> notices;
 
   alignas(64) std::atomic<std::uint64_t> loops;  // Those beyond the last tally are counted in it.
   std::atomic<std::int64_t> unfit_period;        // Of some loop that was left alone, or 0.
   std::atomic<std::uint64_t> signals;            // For lost trust, to all processes together.
   std::array<Tally, 256> tallies;
+};
+
+// A value of kLedgerVariable. Nothing here allocates.
+struct LedgerAddress {
+  long command;
+  int number;
+  std::uint64_t token;
+
+  [[nodiscard]] static LedgerAddress of(const char* words);
+  [[nodiscard]] bool is_at(int file) const;
+  // The inherited descriptor, or else a new one, or -1.
+  [[nodiscard]] int open() const;
+  // Null if it is out of reach.
+  [[nodiscard]] Ledger* map() const;
 };
 
 }  // namespace cotime::run

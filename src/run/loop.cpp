@@ -1,206 +1,135 @@
 #include "run/loop.h"
 
-#include <pthread.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <csignal>
-#include <numeric>
-#include <utility>
 
 #include "run/program_clock.h"
 #include "run/session.h"
+#include "run/trust.h"
 
 namespace cotime::run {
-namespace {
 
-// A long wait pairs the clocks again this long before its tick, since their rates differ.
-constexpr std::int64_t kLastStage = 2'000'000;
-// How often a long wait looks whether a clock with no bound has got one.
-constexpr std::int64_t kRetry = 100'000'000;
-// A loop that is this late for its next wait has ended. Stalls of a running one are shorter.
-constexpr std::int64_t kPatience = 1'000'000'000;
-// A slower loop, such as a timer for chores, is moved by less than the schedule's period, not its own.
-constexpr std::int64_t kLongestUnaskedStep = 100'000'000;
-// Reads that took longer were interrupted.
-constexpr std::int64_t kWidestFix = 1000;
-constexpr int kTriesForFix = 4;
-
-constinit std::atomic<unsigned> forks;
-constinit std::atomic<bool> told;  // This process, that the clock is not trusted.
-
-[[gnu::constructor]] void count_forks() {
-  ::pthread_atfork(nullptr, nullptr, [] {
-    ++forks;
-    told = false;
-  });
+void Loop::start(std::int64_t period, std::int64_t origin) {
+  if (forks_ == forks()) pace().resign(due_);
+  Loop next = period == period_ ? *this : Loop{};
+  next.period_ = period;
+  next.origin_ = origin;
+  next.locked_ = next.has_stepped_ = false;
+  *this = next;
 }
 
-// The kernel gives a process's signal to the main thread if it can.
-bool is_handled_here(int signal) {
-  sigset_t blocked;
-  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
-  struct sigaction action{};
-  ::sigaction(signal, nullptr, &action);
-  return ::gettid() == ::getpid() && ::sigismember(&blocked, signal) == 0 && action.sa_handler != SIG_IGN &&
-         action.sa_handler != SIG_DFL;
-}
-
-// Sends one signal for each loss of trust, however many of the process's loops see it. True if the calling
-// thread has run a handler for it.
-bool tell_of_trust(const cotime_reading& now, bool trusted) {
-  static constinit std::atomic<std::uint64_t> stretch;  // Changes at a disruption. 0 while not trusted.
-  const int signal = session.ledger->schedule.untrusted_signal;
-  if (signal == 0) return false;
-  const std::uint64_t present = trusted ? now.epoch + now.disruptions : 0;
-  const std::uint64_t last = stretch.exchange(present);
-  const bool told_before = told.exchange(!trusted);
-  if (trusted ? last == 0 || last == present : told_before) return false;
-  const bool interrupts = is_handled_here(signal);
-  ++session.ledger->signals;  // First, since the signal may end the process.
-  ::kill(::getpid(), signal);
-  return interrupts;
-}
-
-}  // namespace
-
-// One moment on three clocks.
-struct Loop::Fix {
-  cotime_reading now;  // On the schedule's timescale.
-  std::int64_t reference;
-  std::int64_t kernel;
-};
-
-Loop::Fix Loop::take_fix() {
-  for (int tries = 1;; ++tries) {
-    const std::int64_t before = kernel_now();
-    cotime_reading now = cotime_now(session.clock);
-    std::int64_t reference = now.time_ns;
-    if (session.cycle != nullptr) {
-      now = cotime_cycle_now(session.cycle);
-      reference = std::midpoint(reference, cotime_now(session.clock).time_ns);
-    }
-    const std::int64_t after = kernel_now();
-    if (after - before <= kWidestFix || tries == kTriesForFix) return {now, reference, (before + after) / 2};
+void Loop::stop(std::int64_t lost) {
+  if (number_ != 0 && forks_ == forks()) {
+    pace().resign(due_);
+    tally().late += lost;
   }
-}
-
-bool Loop::admits(std::int64_t period) {
-  if (session.clock == nullptr || period <= 0) return false;
-  const bool fits = session.ledger->schedule.fits(period);
-  if (!fits) session.ledger->unfit_period = period;
-  return fits;
-}
-
-void Loop::set_period(std::int64_t period) {
-  if (period == period_) return;
-  stop_steering(number_);
-  *this = {};
-  period_ = period;
+  fired_ = 0;
 }
 
 Tally& Loop::tally() const {
-  auto& tallies = session.ledger->tallies;
-  return tallies[std::min(number_, tallies.size()) - 1];
+  auto& tallies = ledger()->tallies;
+  return tallies[std::clamp<std::size_t>(number_, 1, tallies.size()) - 1];
 }
 
 void Loop::enrol() {
-  stop_steering(number_);
-  forks_ = forks;
-  number_ = ++session.ledger->loops;
-  if (number_ > session.ledger->tallies.size()) return;
-  Tally& own = tally();
-  own.process = ::getpid();
-  own.thread = ::gettid();
-  ::prctl(PR_GET_NAME, own.name.data());
-  own.period.store(period_, std::memory_order_release);
-}
-
-// In holdover the clock is still a better guide than the kernel's. But it sheds its error in a rush, which
-// must not upset the loop's pace.
-std::int64_t Loop::widest_bound() const { return std::max(period_ / 8, session.ledger->schedule.max_error); }
-
-// The tick before the deadline, so that the clock steps forward. But a loop that was in phase is as likely to
-// have drifted to just before its tick, and should not fire twice for that. A loop that cannot step the clock
-// takes the tick after.
-std::int64_t Loop::choose_tick(const Fix& fix) const {
-  const Schedule& schedule = session.ledger->schedule;
-  const std::int64_t grid = period_ <= kLongestUnaskedStep ? period_ : std::min(period_, schedule.period);
-  const std::int64_t grace = epoch_ == 0 ? 0 : grid / 8;
-  const std::int64_t latest = deadline_ - fix.kernel + fix.now.time_ns +
-                              (steers_ ? grace - session.ledger->offset : grid - thread_offset());
-  return latest - ((latest - schedule.phase) % grid + grid) % grid;
-}
-
-// Only a trusted clock locks a loop. Otherwise the offset stays, and the kernel's clock sets the pace.
-void Loop::follow(std::int64_t deadline, const Fix& fix) {
-  if (number_ == 0 || forks_ != forks) enrol();
-  if (!continues_at(deadline)) {
-    locked_ = false;
-    counted_ = 0;
+  if (number_ == 0 || forks_ != forks()) {
+    forks_ = forks();
+    number_ = ++ledger()->loops;
+    if (Tally& own = tally(); number_ <= ledger()->tallies.size()) {
+      own.process = ::getpid();
+      own.thread = ::gettid();
+      ::prctl(PR_GET_NAME, own.name.data());
+      own.period.store(period_, std::memory_order_release);
+    }
   }
-  deadline_ = deadline;
-  const bool lapsed = fix.kernel >= until_;
-  if (lapsed) offset_ = session.ledger->offset;
-  const bool had_steered = std::exchange(steers_, may_steer(number_));
-  if (lapsed || fix.now.error_ns > widest_bound() || steers_ != had_steered || fix.now.epoch != epoch_ ||
-      fix.now.disruptions != disruptions_)
-    locked_ = false;
-  if (!locked_ && fix.now.error_ns <= session.ledger->schedule.max_error) {
-    shift_ = deadline - choose_tick(fix);
-    epoch_ = fix.now.epoch;
-    disruptions_ = fix.now.disruptions;
-    locked_ = true;
-  }
-  if (locked_) offset_ = fix.now.time_ns + shift_ - fix.kernel;
-  until_ = std::max(deadline_ - offset_, fix.kernel) + period_ + kPatience;
-  if (steers_) steer(number_, offset_, until_);
+  enrol_for_notice(number_);
 }
 
-void Loop::count(std::atomic<std::uint64_t>& verdicts) {
-  reach(deadline_);
-  if (deadline_ <= counted_) return;
-  ++verdicts;
-  if (counted_ != 0 && deadline_ - counted_ > period_) tally().late += (deadline_ - counted_) / period_ - 1;
-  counted_ = deadline_;
+// By how much it may step the clock as it takes the lead. Empty if it is to leave the lead alone.
+std::optional<std::int64_t> Loop::step_to_lead(Lead lead, const Fix& fix, std::int64_t shift,
+                                               bool repeated) const {
+  const Pace run = pace();
+  const std::int64_t grid = run.grid(period_);
+  const std::int64_t step = modulo(origin_ - ledger()->schedule.phase - shift, grid);
+  const std::int64_t overdue = fix.now.time_ns + shift - run.lead_due();
+  const bool outranks = run.outranks(period_, lead);
+  if (locked_) {
+    if (plea_ == Plea::kDue && step % period_ < std::max(run.grid(lead.period), kHarmlessStep))
+      return step % period_;
+    if (outranks && has_stepped_) return step;  // Another took it for ended, or had to have room.
+    return outranks || (lead.period != period_ && overdue > grid) ? std::optional(0) : std::nullopt;
+  }
+  // A leader that is overdue has ended, or else has lost more already than the step will cost it.
+  if (!outranks && overdue < step) return std::nullopt;
+  // A timer that is set anew after each expiry would step the clock every time.
+  if (!repeated && ledger()->lead_unproven.exchange(true) && !outranks) return std::nullopt;
+  return step;
+}
+
+// Only a trusted clock locks a loop, or steps the program's.
+void Loop::follow(const Fix& fix, bool repeated) {
+  const Pace run = pace();
+  Lead lead{};
+  for (bool settled = false; !settled;) {
+    lead = run.lead();
+    shift_ = fix.trusted || locked_ ? run.follow(fix, lead, fix.trusted) : std::nullopt;
+    if (!fix.trusted) break;
+    const std::int64_t shift = shift_.value_or(run.rough_shift(fix));
+    const auto step = step_to_lead(lead, fix, shift, repeated);
+    if (!step) break;
+    const Lead own{period_, shift + *step};
+    settled = run.take_lead(fix, lead, own);
+    has_stepped_ = has_stepped_ || (settled && !locked_);
+    lead = own;
+    shift_ = own.shift;
+  }
+  leads_ = lead.period == period_;
+  if (!locked_) delay_ = 0;  // One that has been locked keeps its pace.
+  if (shift_)
+    delay_ = modulo(ledger()->schedule.phase + *shift_ - origin_, std::min(period_, run.grid(period_)));
+  if (!fix.trusted || !shift_) return;
+  if (plea_ == Plea::kDue) plea_ = Plea::kSpent, crowding_ = 0;
+  if (repeated && leads_ && ledger()->lead_unproven) ledger()->lead_unproven = false;
+  // With nobody to follow, it waits until it may lead.
+  locked_ = locked_ || repeated || delay_ == 0 || fix.now.time_ns + *shift_ <= run.lead_due();
+  if (!locked_) shift_.reset(), delay_ = 0, leads_ = false;
+}
+
+Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
+  const std::int64_t time = deadline + delay();
+  const std::int64_t left = shift_ ? time - *shift_ - fix.now.time_ns : time - program_offset() - fix.kernel;
+  return {.fix = fix, .time = time, .left = left, .on_tick = shift_ && delay() == delay_};
+}
+
+void Loop::keep_lead(std::int64_t time) {
+  if (leads_) pace().set_lead_due(due_ = std::max(time, program_now(CLOCK_MONOTONIC)) + period_);
+}
+
+bool Loop::pass_to(std::int64_t time) {
+  if (time == fired_) return false;
+  const std::int64_t periods = fired_ != 0 ? (time - fired_ + period_ / 2) / period_ : 0;
+  if (periods > 1) tally().late += periods - 1;
+  fired_ = time;
+  return true;
+}
+
+// A stall does the same now and then, so it takes three in a short time.
+void Loop::note_return(std::int64_t now, bool regular) {
+  constexpr int kWeight = 8;
+  constexpr int kTooMuch = 3 * kWeight;
+  const std::int64_t work = now - fired_;
+  const bool crowded = work < period_ && work + delay_ > period_ && (let_go_ || !regular);
+  crowding_ = std::clamp(crowding_ + (crowded ? kWeight : -1), 0, kTooMuch);
+  if (crowding_ == 0) let_go_ = false;
+  if (crowding_ < kTooMuch) return;
+  let_go_ = plea_ == Plea::kSpent;
+  if (!let_go_) plea_ = Plea::kDue;
 }
 
 void Loop::count_off_schedule() const {
-  if (number_ != 0) ++tally().off_schedule;
-}
-
-std::int64_t Loop::aim_at(std::int64_t deadline) {
-  follow(deadline, take_fix());
-  return offset_;
-}
-
-bool Loop::wait(std::int64_t deadline) {
-  const Schedule schedule = session.ledger->schedule;
-  for (;;) {
-    const Fix fix = take_fix();
-    follow(deadline, fix);
-    Tally& own = tally();
-    const bool trusted = locked_ && fix.now.error_ns <= schedule.max_error;
-    if (tell_of_trust(fix.now, trusted)) return false;
-    const std::int64_t left = deadline - offset_ - fix.kernel;
-    if (!locked_) {
-      const timespec due = for_kernel(fix.kernel + std::min(left, kRetry), 0);
-      if (COTIME_NEXT(clock_nanosleep)(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, nullptr) == EINTR) return false;
-      if (left > kRetry) continue;
-      count(own.untrusted);
-      return true;
-    }
-    const bool last = left <= 2 * kLastStage;
-    const int verdict =
-        cotime_wait_until(session.clock, fix.reference + left - (last ? 0 : kLastStage), schedule.tolerance,
-                          trusted ? schedule.max_error : widest_bound(), nullptr);
-    if (verdict < 0) return false;
-    if (verdict == COTIME_UNTRUSTED || !last) continue;
-    auto& judged = verdict == COTIME_ON_TIME ? own.on_time : own.late;
-    count(trusted ? judged : own.untrusted);
-    return true;
-  }
+  if (number_ != 0 && forks_ == forks()) ++tally().off_schedule;
 }
 
 }  // namespace cotime::run

@@ -1,62 +1,81 @@
 // One periodic loop of the program, and how its deadlines are laid on the schedule's ticks.
+//
+// The loop that leads steps the program's clock, so that its deadlines fall on ticks. Any other fires on the
+// tick after its deadline, and so finds itself late by less than a period.
 #pragma once
 
-#include <cotime.h>
-
 #include <cstdint>
+#include <optional>
 
-#include "run/ledger.h"
+#include "run/aim.h"
 
 namespace cotime::run {
 
 class Loop {
  public:
-  // Whether a loop of this period can be put on the schedule. The report names one that cannot.
-  [[nodiscard]] static bool admits(std::int64_t period);
+  // Begins anew, with `origin` among its deadlines. With another period it is another loop in the report.
+  void start(std::int64_t period, std::int64_t origin);
 
-  // With another period it is another loop. That of a new object is 0.
-  void set_period(std::int64_t period);
+  // The program has stopped it, so the ticks until it starts again are not late. `lost` ones before were.
+  void stop(std::int64_t lost);
 
+  // That of a new object is 0.
   [[nodiscard]] std::int64_t period() const { return period_; }
+  [[nodiscard]] std::int64_t origin() const { return origin_; }
 
-  // Whether this deadline is a whole number of periods from the last.
   [[nodiscard]] bool continues_at(std::int64_t deadline) const {
-    return period_ != 0 && (deadline - deadline_) % period_ == 0;
+    return period_ != 0 && (deadline - origin_) % period_ == 0;
   }
 
-  // Lays a deadline of the program's clock on a tick. Returns that clock's offset from the kernel's.
-  std::int64_t aim_at(std::int64_t deadline);
+  // Gives it a line in the report, and its process the signal of lost trust. Call it before what follows.
+  void enrol();
 
-  // Does that too, and waits for the tick. False if a signal ended the wait.
-  [[nodiscard]] bool wait(std::int64_t deadline);
+  // Puts it on the schedule, if the clock is good enough. Until its period has `repeated`, it may be no loop.
+  void follow(const Fix& fix, bool repeated = true);
+
+  // From its deadlines to their ticks.
+  [[nodiscard]] std::int64_t delay() const { return let_go_ ? 0 : delay_; }
+
+  // For the fix that it has just followed.
+  [[nodiscard]] Aim aim_at(std::int64_t deadline, const Fix& fix) const;
+
+  // It is about to fire at `time`, on the program's clock, and so keeps any lead that it has.
+  void keep_lead(std::int64_t time);
+
+  // Counts the ticks that it has skipped before that one. False if it has had that one already.
+  bool pass_to(std::int64_t time);
+
+  // Its thread has come back to sleep, for the next period's deadline if it is `regular`.
+  void note_return(std::int64_t now, bool regular);
 
   void count_off_schedule() const;
 
- private:
-  struct Fix;
-
-  [[nodiscard]] static Fix take_fix();
   [[nodiscard]] Tally& tally() const;
-  [[nodiscard]] std::int64_t choose_tick(const Fix& fix) const;
-  [[nodiscard]] std::int64_t widest_bound() const;
-  void enrol();
-  void follow(std::int64_t deadline, const Fix& fix);
-  void count(std::atomic<std::uint64_t>& verdicts);
+
+ private:
+  [[nodiscard]] std::optional<std::int64_t> step_to_lead(Lead lead, const Fix& fix, std::int64_t shift,
+                                                         bool repeated) const;
+
+  enum class Plea : std::uint8_t { kUnused, kDue, kSpent };
 
   std::int64_t period_ = 0;
+  std::int64_t origin_ = 0;
   std::uint64_t number_ = 0;  // From 1, in the order of the run's loops' first waits.
   unsigned forks_ = 0;        // A forked child's copy is another loop.
-  std::int64_t deadline_ = 0;
-  std::int64_t counted_ = 0;  // The last deadline that is in the tally, or 0.
-  std::int64_t offset_ = 0;
-  std::int64_t until_ = 0;  // On the kernel's clock: when the loop counts as given up.
+  std::int64_t fired_ = 0;    // The time of the last tick that is in the tally, or 0.
+  std::int64_t due_ = 0;      // What it last gave the ledger, as a leader.
 
-  // While it is locked, a deadline's tick is `shift_` earlier, on the timescale that the last two name.
-  bool locked_ = false;
-  bool steers_ = false;  // Its thread's clock.
-  std::int64_t shift_ = 0;
-  std::uint64_t epoch_ = 0;
-  std::uint32_t disruptions_ = 0;
+  bool locked_ = false;                // It has been on the schedule since its start.
+  bool has_stepped_ = false;           // The clock, as it locked.
+  bool leads_ = false;                 // Or has the leader's period.
+  std::optional<std::int64_t> shift_;  // See Pace::follow().
+  std::int64_t delay_ = 0;
+
+  // Its delay and its work together may be over a period, which a program takes for an overrun. It may then
+  // step the clock once. If that does not help, it fires at its deadlines until there is room again.
+  int crowding_ = 0;
+  Plea plea_ = Plea::kUnused;
+  bool let_go_ = false;
 };
 
 }  // namespace cotime::run

@@ -1,76 +1,115 @@
 #include "run/session.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-#include <unistd.h>
+#include <unwind.h>
 
-#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
-#include <string>
+
+#include "clock/socket_permit.h"
+#include "clock/tracker.h"
+#include "run/program_clock.h"
+#include "run/replaced.h"
+#include "run/trust.h"
 
 namespace cotime::run {
-
-constinit Session session{};
-
 namespace {
 
-Ledger* map_ledger(int file, std::uint64_t token) {
-  struct stat facts{};
-  std::uint64_t found = 0;
-  if (::fstat(file, &facts) != 0 || facts.st_size != sizeof(Ledger) ||
-      ::pread(file, &found, sizeof found, 0) != sizeof found || found != token)
-    return nullptr;
-  void* memory = ::mmap(nullptr, sizeof(Ledger), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file, 0);
-  return memory != MAP_FAILED ? static_cast<Ledger*>(memory) : nullptr;
+constexpr std::int64_t kNever = INT64_MAX;
+constexpr ScheduleClock kClosed;
+
+constinit struct {
+  std::atomic<bool> looked;
+  std::atomic<Ledger*> ledger;
+  std::atomic<std::int64_t> monotonic_ahead;
+  std::atomic<std::int64_t> boottime_ahead;
+  std::atomic<bool> started;
+  std::atomic<unsigned> forks;
+  std::atomic<std::int64_t> next_opening = kNever;  // On the kernel's clock.
+  ScheduleClock opened;
+  std::atomic<const ScheduleClock*> clock = &kClosed;
+} session;
+
+void note_namespace(const Ledger& found) {
+  const TimeNamespace commands = found.commands_namespace;
+  const std::optional<TimeNamespace> own = TimeNamespace::own();
+  if (!own) return;
+  session.monotonic_ahead = own->monotonic - commands.monotonic;
+  session.boottime_ahead = own->boottime - commands.boottime;
 }
 
-// A wrapper may have closed the descriptor, or become a user who cannot look into the command's process.
-Ledger* find_ledger(char* words) {
-  const long command = std::strtol(words, &words, 10);
-  const int number = static_cast<int>(std::strtol(words, &words, 10));
-  const std::uint64_t token = std::strtoull(words, nullptr, 10);
-  if (Ledger* const inherited = map_ledger(number, token)) return inherited;
-  const std::string path = "/proc/" + std::to_string(command) + "/fd/" + std::to_string(number);
-  // The process may be another by now, whose file could be a device that minds being opened.
-  if (struct stat facts{}; ::stat(path.c_str(), &facts) != 0 || facts.st_size != sizeof(Ledger))
-    return nullptr;
-  const int file = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
-  if (file < 0) return nullptr;
-  Ledger* const ledger = map_ledger(file, token);
-  ::close(file);
-  return ledger;
+void look_for_ledger() {
+  if (environ == nullptr) return;  // A sanitizer may call before the C library has started.
+  const clock::Unobtrusive unobtrusive;
+  const char* const words = std::getenv(kLedgerVariable);
+  if (Ledger* const found = words != nullptr ? LedgerAddress::of(words).map() : nullptr) {
+    note_namespace(*found);
+    session.ledger = found;  // If two threads come together, either mapping will do.
+  }
+  session.looked = true;
 }
 
-void say_unscheduled(const char* cause) {
-  ::dprintf(STDERR_FILENO, "cotime run: %s runs off the schedule: %s\n", program_invocation_short_name,
-            cause);
-}
-
-int open_clock(const Ledger& ledger) {
-  const Schedule& schedule = ledger.schedule;
-  cotime_clock* clock = nullptr;
-  int failure = cotime_open(ledger.clock_page.data(), &clock);
-  if (failure == 0 && schedule.timescale != COTIME_REFERENCE)
-    failure = cotime_cycle_open_on(clock, schedule.timescale, schedule.period, schedule.phase,
-                                   schedule.tolerance, schedule.max_error, &session.cycle);
-  if (failure == 0) session.clock = clock;
+int open_clock() {
+  constexpr std::int64_t kLeastPause = 100'000'000;
+  const std::int64_t began = kernel_now();
+  const int failure = session.opened.open(*ledger());
+  const std::int64_t ended = kernel_now();
+  if (failure == 0) session.clock = &session.opened;
+  // An agent that does not answer makes it slow. It takes a hundredth of the loop's time at most.
+  if (failure != 0) session.next_opening = ended + std::max(kLeastPause, 100 * (ended - began));
   return failure;
+}
+
+void say(const char* state, const char* cause) {
+  ::dprintf(STDERR_FILENO, "cotime run: %s %s: %s\n", program_invocation_short_name, state, cause);
 }
 
 // Now, and not at the first tick: by then the program may be real-time, or have given up its rights.
 [[gnu::constructor]] void start() {
-  char* const words = std::getenv(kLedgerVariable);
-  const int usual_errno = errno;
-  session.ledger = words != nullptr ? find_ledger(words) : nullptr;
-  if (session.ledger == nullptr) {
-    say_unscheduled("the `cotime run` that started it has ended, or is out of its reach");
-  } else if (const int failure = open_clock(*session.ledger)) {
-    say_unscheduled(cotime_strerror(failure));
+  const KeptErrno kept;
+  static_cast<void>(next_definition(0));
+  // A cancellation begins in the system's unwinder, and goes on in our copy, which must be set up by then.
+  _Unwind_Backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
+  const bool found = ledger() != nullptr;
+  session.looked = true;
+  if (!found) {
+    say("runs off the schedule", "the `cotime run` that started it has ended, or is out of its reach");
+    return;
   }
-  errno = usual_errno;
+  prepare_notice(std::getenv(kLedgerVariable));
+  ::pthread_atfork(nullptr, nullptr, [] {
+    const clock::Unobtrusive unobtrusive;
+    ++session.forks;
+    note_namespace(*ledger());
+  });
+  if (const int failure = open_clock())
+    say("runs off the schedule until it can open the clock", cotime_strerror(failure));
+  session.started = true;
 }
 
 }  // namespace
+
+Ledger* ledger() {
+  if (!session.looked) look_for_ledger();
+  return session.ledger;
+}
+
+TimeNamespace ahead_of_command() { return {session.monotonic_ahead, session.boottime_ahead}; }
+
+bool has_started() { return session.started; }
+
+const ScheduleClock& schedule_clock() { return *session.clock; }
+
+Fix take_fix() {
+  std::int64_t due = session.next_opening;
+  if (due != kNever && ledger()->trusted && due <= kernel_now() &&
+      session.next_opening.compare_exchange_strong(due, kNever)) {
+    const clock::Unobtrusive unobtrusive;
+    // A seccomp filter that the program has set since might kill it for a socket.
+    if (clock::SocketPermit::is_as_started()) open_clock();
+  }
+  return schedule_clock().fix(*ledger(), kernel_now);
+}
+
+unsigned forks() { return session.forks; }
+
 }  // namespace cotime::run

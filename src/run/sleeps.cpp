@@ -1,41 +1,67 @@
-// The program's sleeps. A thread becomes a loop once the step between its absolute deadlines has repeated.
-#include <pthread.h>
-#include <unistd.h>
-
-#include <utility>
-
+// The program's sleeps.
 #include "base/kernel_clocks.h"
 #include "run/loop.h"
 #include "run/program_clock.h"
+#include "run/replaced.h"
+#include "run/rhythm.h"
 #include "run/session.h"
+#include "run/trust.h"
 
 namespace cotime::run {
 namespace {
 
-// A loop that overruns skips ticks, which looks like a longer period for a while.
-constexpr int kStepsToSlowDown = 8;
+// A long wait pairs the clocks again this long before its tick, since their rates differ.
+constexpr std::int64_t kLastStage = 2'000'000;
+// How often a long wait looks whether a clock with no bound has got one.
+constexpr std::int64_t kRetry = 100'000'000;
 
 class Sleeper {
  public:
-  // The loop of which this deadline is a tick, if any.
-  Loop* loop_for(std::int64_t deadline) {
-    if (deadline != last_) {  // Else it is the same sleep again, after a signal.
-      const std::int64_t step = deadline - std::exchange(last_, deadline);
-      equal_steps_ = step == std::exchange(step_, step) ? equal_steps_ + 1 : 1;
-    }
-    const bool continues = loop_.continues_at(deadline);
-    if (equal_steps_ >= (continues ? kStepsToSlowDown : 2) && Loop::admits(step_)) {
-      loop_.set_period(step_);
-      return &loop_;
-    }
-    if (!continues) loop_.count_off_schedule();
-    return continues ? &loop_ : nullptr;
+  // Returns 0 or an errno.
+  int sleep_to(std::int64_t deadline) {
+    const std::int64_t now = program_now(CLOCK_MONOTONIC);
+    if (rhythm_.note(deadline)) learn(now);
+    // The other sleeps of each period are as exact, but only one is the tick.
+    const bool is_tick = loop_.continues_at(deadline);
+    if (is_tick || rhythm_.repeats_after(loop_.period())) return wait(deadline, is_tick);
+    loop_.count_off_schedule();
+    const timespec due = to_timespec(Nanos{deadline});
+    return sleep_until(CLOCK_MONOTONIC, &due);
   }
 
  private:
-  std::int64_t last_ = 0;
-  std::int64_t step_ = 0;
-  std::int64_t equal_steps_ = 0;
+  void learn(std::int64_t now) {
+    const Schedule& schedule = ledger()->schedule;
+    loop_.note_return(now, rhythm_.repeats_after(loop_.period()));
+    if (const auto beat = rhythm_.change(schedule, {loop_.period(), loop_.origin()}, now))
+      loop_.start(beat->period, beat->origin);
+    if (const std::int64_t step = rhythm_.steady_step(); step != 0 && !schedule.fits(step))
+      ledger()->unfit_period = step;
+  }
+
+  int wait(std::int64_t deadline, bool is_tick) {
+    ::pthread_testcancel();  // A short wait only spins.
+    const KeptErrno kept;
+    for (std::int64_t spare = 0;;) {
+      loop_.enrol();
+      const Look look = look_at_trust();
+      if (look.interrupted) return EINTR;
+      loop_.follow(look.fix);
+      const Aim aim = loop_.aim_at(deadline, look.fix);
+      loop_.keep_lead(aim.time);
+      spare = std::max(spare, aim.left);
+      const std::int64_t short_of = !aim.on_tick                ? std::max<std::int64_t>(aim.left - kRetry, 0)
+                                    : aim.left > 2 * kLastStage ? std::max(kLastStage, aim.left / 4)
+                                                                : 0;
+      const Aim::End end = aim.approach(spare >= kLeastSpare, short_of);
+      if (end == Aim::End::kSignal) return EINTR;
+      if (end == Aim::End::kLost || short_of != 0) continue;
+      aim.arrive(end, is_tick && loop_.pass_to(aim.time) ? &loop_.tally() : nullptr);
+      return 0;
+    }
+  }
+
+  Rhythm rhythm_;
   Loop loop_;
 };
 
@@ -55,25 +81,14 @@ int sleep_for(clockid_t clock, const timespec* span, timespec* left) {
   return failure;
 }
 
-int with_errno(int failure) {
-  if (failure != 0) errno = failure;
-  return failure != 0 ? -1 : 0;
-}
-
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 
 COTIME_REPLACES int clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
   if ((flags & TIMER_ABSTIME) == 0) return sleep_for(clock, time, left);
-  const auto deadline = clock == CLOCK_MONOTONIC ? plain_time(time) : std::nullopt;
-  Loop* const loop = deadline ? sleeper.loop_for(*deadline) : nullptr;
-  if (loop == nullptr) return sleep_until(clock, time);
-  ::pthread_testcancel();  // A short wait only spins.
-  const int usual_errno = errno;
-  const bool ended = loop->wait(*deadline);
-  errno = usual_errno;
-  return ended ? 0 : EINTR;
+  const auto deadline = clock == CLOCK_MONOTONIC && is_moved(clock) ? plain_time(time) : std::nullopt;
+  return deadline ? sleeper.sleep_to(*deadline) : sleep_until(clock, time);
 }
 
 COTIME_REPLACES int nanosleep(const timespec* span, timespec* left) {

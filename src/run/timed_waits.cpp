@@ -1,16 +1,8 @@
 // The program's other waits that take a deadline on its clock, which the kernel must be given on its own.
-#include <linux/futex.h>
-#include <pthread.h>
-#include <semaphore.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <array>
-#include <cstdarg>
 #include <utility>
 
 #include "run/program_clock.h"
-#include "run/session.h"
+#include "run/replaced.h"
 
 namespace cotime::run {
 namespace {
@@ -78,25 +70,6 @@ COTIME_REPLACES int sem_clockwait(sem_t* semaphore, clockid_t clock, const times
     return COTIME_NEXT(sem_clockwait)(semaphore, clock, due) == 0 ? 0 : errno;
   };
   return wait_until(clock, deadline, wait) == 0 ? 0 : -1;
-}
-
-// Rust's timed waits, and those of C++'s futures and semaphores, call the kernel this way.
-COTIME_REPLACES long syscall(long number, ...) noexcept {
-  std::array<long, 6> words{};
-  std::va_list given;
-  va_start(given, number);
-  for (long& word : words) word = va_arg(given, long);
-  va_end(given);
-  long result = 0;
-  const auto call = [&](const timespec* fourth) {
-    result = COTIME_NEXT(syscall)(number, words[0], words[1], words[2], fourth, words[4], words[5]);
-    return result == -1 ? errno : 0;
-  };
-  const bool monotonic =
-      number == SYS_futex && (static_cast<int>(words[1]) & ~FUTEX_PRIVATE_FLAG) == FUTEX_WAIT_BITSET;
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  wait_until(monotonic ? CLOCK_MONOTONIC : CLOCK_REALTIME, reinterpret_cast<const timespec*>(words[3]), call);
-  return result;
 }
 
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,9 +1,12 @@
 // What a program under `cotime run` can change: the variable that leads to the ledger, and the ledger.
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/run_report.h"
 #include "fuzz/input.h"
-#include "run/session.cpp"  // NOLINT(bugprone-suspicious-include): it is built only into a preloaded library.
+#include "run/ledger.h"
 
 namespace cotime::fuzz {
 namespace {
@@ -16,8 +19,8 @@ void find_by_any_words(Input& input) {
   // The first word stays, so that it looks into no other process.
   const std::string process = std::to_string(::getpid()) + " ";
   const std::string sound = std::to_string(file) + " " + std::to_string(kToken);
-  std::string words = process + input.text_like({sound});
-  run::Ledger* const ledger = run::find_ledger(words.data());
+  const std::string words = process + input.text_like({sound});
+  run::Ledger* const ledger = run::LedgerAddress::of(words.c_str()).map();
   require(ledger != nullptr ? ledger->token == kToken : words != process + sound, "only the ledger is found");
   if (ledger != nullptr) ::munmap(ledger, sizeof *ledger);
   ::close(file);

@@ -31,6 +31,15 @@ def in_phase(ticks, period, phase=0):
     return soonest([(tick.truth - phase + 1000) % period for tick in ticks]) < 10_000
 
 
+def ticks_in_phase(controller, thread=1, period=MS, phase=0, grid=None, count=100):
+    """A loop that is off the schedule keeps its wrong phase, however long this waits."""
+    def look():
+        ticks = controller.next_ticks(count, thread, period)
+        return in_phase(ticks, grid or period, phase) and ticks
+
+    return wait_for(look, 20, f"phase in thread {thread}")
+
+
 class Controller:
     def __init__(self, plant, options, threads, wrapper=()):
         self.process = plant.start(*under_run(plant, "--json", *options, "--", *wrapper, PERIODIC, *threads),

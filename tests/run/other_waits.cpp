@@ -1,9 +1,11 @@
 // Under `cotime run`, tries every timed wait on a clock that has long drifted from the kernel's. It plays the
 // leading loop itself: the offset starts at ARGUMENT seconds, and falls by a fifth of the time that passes.
 // A deadline that reaches the kernel as it is makes this hang or exit 1.
+#include <linux/futex.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
@@ -72,13 +74,13 @@ int main(int /*argc*/, char** argv) {
 
   std::timed_mutex taken;
   std::shared_timed_mutex written;
-  std::promise<void> held;
+  std::promise<pid_t> held;
   std::thread holder([&] {
     const std::scoped_lock both(taken, written);
-    held.set_value();
+    held.set_value(::gettid());
     for (;;) ::pause();
   });
-  held.get_future().wait();
+  pid_t holders_id = held.get_future().get();
 
   Clock::time_point due;
   timespec at{};
@@ -102,6 +104,22 @@ int main(int /*argc*/, char** argv) {
     sem_t empty;
     ::sem_init(&empty, 0, 0);
     require(::sem_clockwait(&empty, CLOCK_MONOTONIC, &at) == -1 && errno == ETIMEDOUT, "a semaphore's errno");
+  });
+  int zero = 0;
+  int requeued = 0;
+  check("requeued futex",
+        [&] { ::syscall(SYS_futex, &zero, FUTEX_WAIT_REQUEUE_PI_PRIVATE, 0, &at, &requeued, 0); });
+  check("futex with priority",
+        [&] { ::syscall(SYS_futex, &holders_id, FUTEX_LOCK_PI2_PRIVATE, 0, &at, 0, 0); });
+  check("several futexes", [&] {
+    const futex_waitv one{.uaddr = reinterpret_cast<std::uintptr_t>(&zero), .flags = FUTEX_32};
+    ::syscall(SYS_futex_waitv, &one, 1, 0, &at, CLOCK_MONOTONIC);
+  });
+  check("sleep and read by number", [&] {
+    ::syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, TIMER_ABSTIME, &at, nullptr);
+    ::syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &at);
+    const Clock::time_point read{at.tv_sec * 1s + at.tv_nsec * 1ns};
+    require(due <= read && read <= Clock::now(), "a read by number");
   });
   for (const clockid_t clock : {CLOCK_MONOTONIC, CLOCK_REALTIME}) {
     pthread_condattr_t kind;
@@ -133,5 +151,10 @@ int main(int /*argc*/, char** argv) {
   require(::timer_settime(timer, TIMER_ABSTIME, &setting, nullptr) == 0 &&
               ::timer_gettime(timer, &setting) == 0 && is_near(),
           "timer");
+  setting = {.it_value = to_timespec(10000s)};
+  require(::timer_create(CLOCK_THREAD_CPUTIME_ID, nullptr, &timer) == 0 &&
+              ::timer_settime(timer, TIMER_ABSTIME, &setting, nullptr) == 0 &&
+              ::timer_gettime(timer, &setting) == 0 && setting.it_value.tv_sec / 10 == 999,
+          "a budget of CPU time");
   ::_exit(0);
 }

@@ -18,33 +18,18 @@
 #include <utility>
 #include <vector>
 
-#include "base/kernel_clocks.h"
+#include "plain.h"
 
 namespace {
 
-using cotime::Nanos;
-using cotime::read_clock;
-using cotime::to_timespec;
-
-void require(bool holds, const char* otherwise) {
-  if (holds) return;
-  ::dprintf(STDERR_FILENO, "periodic: %s\n", otherwise);
-  ::_exit(1);
-}
-
-Nanos now() {
-  thread_local Nanos latest;
-  const Nanos time = read_clock(CLOCK_MONOTONIC);
-  require(time >= std::exchange(latest, time), "the clock went back");
-  return time;
-}
+using namespace plain;
 
 void fire(int argument, Nanos period, Nanos deadline) {
-  const Nanos truth = read_clock(CLOCK_MONOTONIC_RAW);
+  const Nanos fired = truth();
   const Nanos lateness = now() - deadline;
   require(lateness >= Nanos{}, "a wait ended early");
-  ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld %ld\n", argument, period.count(), truth.count(), lateness.count(),
-            (deadline + lateness - truth).count());
+  ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld %ld\n", argument, period.count(), fired.count(), lateness.count(),
+            (deadline + lateness - fired).count());
 }
 
 // A loop that skips leaves out two ticks in every five, as if it had overrun twice running.

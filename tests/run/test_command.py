@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from controller import MS, PERIODIC, Controller, under_run
@@ -93,7 +94,7 @@ def test_a_setuid_program_is_refused_unless_its_owner_starts_it(press, tmp_path)
 
 LISTENER = """
 import signal
-wanted = {signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN}
+wanted = {signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN, signal.SIGSEGV, signal.SIGSYS}
 signal.pthread_sigmask(signal.SIG_BLOCK, wanted)
 print("ready", flush=True)
 while True:
@@ -111,11 +112,26 @@ def start_listener(plant, *before, **options):
 @pytest.mark.parametrize("last", [signal.SIGTERM, signal.SIGKILL])
 def test_signals_reach_the_program_and_its_death_is_the_commands(press, last):
     process = start_listener(press)
-    for number in (signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN):
+    for number in (signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN, signal.SIGSEGV,
+                   signal.SIGSYS):
         process.send_signal(number)
         assert int(process.stdout.readline()) == number
     process.send_signal(last)
     assert process.communicate(timeout=60)[0] == "" and process.returncode == -last
+
+
+@pytest.mark.parametrize("stop", [signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU])
+def test_a_signal_to_stop_stops_the_program_and_then_the_command(press, stop):
+    """In a group of this session, since one that is orphaned ignores these signals."""
+    with subprocess.Popen(wrapped(press, "sh", "-c", "echo $$; exec cat"), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, preexec_fn=os.setpgrp) as process:
+        status = Path(f"/proc/{int(process.stdout.readline())}/status")
+        process.send_signal(stop)
+        stopped_by = os.WSTOPSIG(os.waitpid(process.pid, os.WUNTRACED)[1])
+        state = status.read_text()
+        process.send_signal(signal.SIGCONT)
+        assert stopped_by == stop and "State:\tT" in state
+        assert process.communicate(b"typed", timeout=60)[0] == b"typed"
 
 
 def test_ctrl_c_reaches_the_program_once(press):

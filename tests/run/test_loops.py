@@ -8,20 +8,11 @@ import signal
 import sys
 
 import pytest
-from controller import MS, PERIODIC, Controller, Tick, in_phase, lead, soonest, under_run
+from controller import MS, PERIODIC, Controller, Tick, in_phase, lead, soonest, ticks_in_phase, under_run
 from prerequisites import require
 from rig import PREFIX, cotime, run, wait_for
 
 WAYS = ["sleep", "timerfd", "epoll"]
-
-
-def ticks_in_phase(controller, thread=1, period=MS, phase=0, grid=None, count=100):
-    """A loop that is off the schedule keeps its wrong phase, however long this waits."""
-    def look():
-        ticks = controller.next_ticks(count, thread, period)
-        return in_phase(ticks, grid or period, phase) and ticks
-
-    return wait_for(look, 20, f"phase in thread {thread}")
 
 
 @pytest.mark.parametrize("period", [MS, 2 * MS, 4 * MS])
@@ -35,12 +26,15 @@ def test_a_loop_fires_on_the_schedule_and_finds_itself_punctual(press, way, peri
     assert way != "skip" or loop["late"] >= 60, "a tick that is left out is not on time"
 
 
-def test_each_thread_gets_the_phase_and_a_clock_to_match(press):
+def test_each_thread_gets_the_phase_and_all_have_one_clock(press):
     """Their ticks seldom coincide, so they need no core each."""
     periods = {1: 3 * MS, 2: 5 * MS, 3: 7 * MS}
     controller = Controller(press, ["--period", "1ms"], map("{}:{}".format, WAYS, periods.values()))
-    for thread, period in periods.items():
-        assert soonest([tick.lateness for tick in ticks_in_phase(controller, thread, period)]) < 40_000
+    loops = {period: ticks_in_phase(controller, thread, period)[50:] for thread, period in periods.items()}
+    lateness = {period: soonest([tick.lateness for tick in ticks]) for period, ticks in loops.items()}
+    assert lateness[3 * MS] < 40_000, "the fastest is punctual"
+    assert all(late < period + 40_000 for period, late in lateness.items())
+    assert max(map(lead, loops.values())) - min(map(lead, loops.values())) < 40_000
     assert len(controller.finish()["loops"]) == 3
 
 

@@ -1,0 +1,81 @@
+// The one clock of a run: the kernel's, plus an offset that keeps it in step with the schedule. Every loop
+// and the command may correct that offset, and none waits for another. See journal/one-clock-for-a-run.md.
+#pragma once
+
+#include <cotime.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "run/ledger.h"
+
+namespace cotime::run {
+
+// Any loop meets a delay of this length from the scheduler now and then.
+constexpr std::int64_t kHarmlessStep = 1'000'000;
+constexpr int kMostSleepsInPeriod = 8;
+
+[[nodiscard]] constexpr std::int64_t modulo(std::int64_t time, std::int64_t period) {
+  return (time % period + period) % period;
+}
+
+// Returns what it then holds.
+std::int64_t raise_to(std::atomic<std::int64_t>& shared, std::int64_t least);
+
+// One moment on three clocks.
+struct Fix {
+  cotime_reading now;  // On the schedule's timescale.
+  cotime_reading reference;
+  std::int64_t kernel;
+  std::int64_t offset;  // The ledger's, from before the readings.
+  bool trusted;
+
+  // On one handle, it changes at each disruption. 0 while the clock is not trusted.
+  [[nodiscard]] std::uint64_t stretch() const { return trusted ? now.epoch + now.disruptions : 0; }
+};
+
+// Reads the schedule's timescale. It stays open for the life of the process.
+struct ScheduleClock {
+  cotime_clock* clock = nullptr;
+  cotime_cycle* cycle = nullptr;  // Only to read UTC or TAI as a cycle does. Null on the reference.
+
+  // Returns what cotime_open() does.
+  [[nodiscard]] int open(const Ledger& ledger);
+
+  // UNSYNCED unless it is open.
+  [[nodiscard]] Fix fix(const Ledger& ledger, std::int64_t (*kernel_now)()) const;
+};
+
+class Pace {
+ public:
+  // The caller's CLOCK_MONOTONIC is `ahead` of the command's, on which the ledger's times are.
+  Pace(Ledger& ledger, std::int64_t ahead) : ledger_(ledger), ahead_(ahead) {}
+
+  // The distance between the ticks on which a loop of this period may begin, if it leads.
+  [[nodiscard]] std::int64_t grid(std::int64_t period) const;
+  [[nodiscard]] bool outranks(std::int64_t period, Lead lead) const;
+
+  [[nodiscard]] Lead lead() const;
+  [[nodiscard]] std::int64_t lead_due() const { return ledger_.lead_due + ahead_; }
+  void set_lead_due(std::int64_t time) const { ledger_.lead_due = time - ahead_; }
+  // Undoes that, unless another loop has set a time since.
+  void resign(std::int64_t due) const;
+
+  // By how much the program's clock is ahead of the schedule's timescale, give or take the fix's error.
+  [[nodiscard]] std::int64_t rough_shift(const Fix& fix) const {
+    return fix.kernel + ledger_.offset - fix.now.time_ns;
+  }
+
+  // Corrects the offset for drift, and with `may_step` for a disruption too. Returns the exact shift, or
+  // nothing if the clock is not in step. The kernel's clock then sets the pace.
+  [[nodiscard]] std::optional<std::int64_t> follow(const Fix& fix, Lead lead, bool may_step) const;
+
+  // Replaces the lead, and steps the clock forward to its shift. False if it is no longer `seen`.
+  [[nodiscard]] bool take_lead(const Fix& fix, Lead seen, Lead wanted) const;
+
+ private:
+  Ledger& ledger_;
+  std::int64_t ahead_;
+};
+
+}  // namespace cotime::run

@@ -1,0 +1,124 @@
+// The same calls by number. Rust's timed waits, those of C++'s futures and semaphores, and the condition
+// variables of real-time libraries reach the kernel this way.
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <bit>
+#include <cstdarg>
+
+#include "run/replaced.h"
+#include "run/timer.h"
+#include "run/timer_clock.h"
+
+namespace cotime::run {
+namespace {
+
+// Older headers lack these.
+constexpr long kFutexWaitv = 449;
+constexpr long kFutexWait = 455;
+constexpr int kFutexLockPi2 = 13;
+
+class RawCall {
+ public:
+  RawCall(long number, std::va_list given) : number_(number) {
+    for (long& word : words_) word = va_arg(given, long);
+  }
+
+  long make() {
+    switch (number_) {
+      case SYS_futex:
+        return has_monotonic_deadline() ? wait(CLOCK_MONOTONIC, 3) : pass_on();
+      case kFutexWaitv:
+        return wait(number(4), 3);
+      case kFutexWait:
+        return wait(number(5), 4);
+      case SYS_clock_gettime:
+        return pass_on() != 0 ? -1 : read_moved_clock();
+      case SYS_clock_nanosleep:
+        return uncancelled([&] {
+          return with_errno(
+              ::clock_nanosleep(number(0), number(1), pointer<timespec>(2), pointer<timespec>(3)));
+        });
+      case SYS_nanosleep:
+        return uncancelled([&] { return ::nanosleep(pointer<timespec>(0), pointer<timespec>(1)); });
+      case SYS_read:
+        return uncancelled([&] { return ::read(number(0), pointer<void>(1), words_[2]); });
+      case SYS_timerfd_settime:
+        return ::timerfd_settime(number(0), number(1), pointer<itimerspec>(2), pointer<itimerspec>(3));
+      case SYS_timerfd_gettime:
+        return ::timerfd_gettime(number(0), pointer<itimerspec>(1));
+      case SYS_timer_settime:
+        return set_timer();
+      default:
+        return pass_on();
+    }
+  }
+
+ private:
+  [[nodiscard]] int number(std::size_t place) const { return static_cast<int>(words_[place]); }
+
+  template <class Pointed>
+  [[nodiscard]] Pointed* pointer(std::size_t place) const {
+    return std::bit_cast<Pointed*>(words_[place]);
+  }
+
+  [[nodiscard]] long pass_on() const {
+    return COTIME_NEXT(syscall)(number_, words_[0], words_[1], words_[2], words_[3], words_[4], words_[5]);
+  }
+
+  [[nodiscard]] bool has_monotonic_deadline() const {
+    const int operation = number(1) & ~FUTEX_PRIVATE_FLAG;
+    return operation == FUTEX_WAIT_BITSET || operation == FUTEX_WAIT_REQUEUE_PI || operation == kFutexLockPi2;
+  }
+
+  long wait(clockid_t clock, std::size_t deadline) {
+    long result = 0;
+    wait_until(clock, pointer<timespec>(deadline), [&](const timespec* due) {
+      words_[deadline] = std::bit_cast<long>(due);
+      result = pass_on();
+      return result == -1 ? errno : 0;
+    });
+    return result;
+  }
+
+  [[nodiscard]] long read_moved_clock() const {
+    if (is_moved(number(0))) *pointer<timespec>(1) = to_timespec(Nanos{program_now(number(0))});
+    return 0;
+  }
+
+  [[nodiscard]] long set_timer() const {
+    const auto call = [this](long which, auto... rest) {
+      return static_cast<int>(COTIME_NEXT(syscall)(which, words_[0], rest...));
+    };
+    return set_signal_timer(
+        number(1), pointer<itimerspec>(2), pointer<itimerspec>(3),
+        [&](const itimerspec* value, itimerspec* former) { return call(number_, words_[1], value, former); },
+        [&](itimerspec* value) { return call(SYS_timer_gettime, value); });
+  }
+
+  // syscall() is no cancellation point.
+  template <class Call>
+  static long uncancelled(Call call) {
+    int usual = 0;
+    ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &usual);
+    const long result = call();
+    ::pthread_setcancelstate(usual, nullptr);
+    return result;
+  }
+
+  long number_;
+  std::array<long, 6> words_{};
+};
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+COTIME_REPLACES long syscall(long number, ...) noexcept {
+  std::va_list given;
+  va_start(given, number);
+  RawCall call(number, given);
+  va_end(given);
+  return call.make();
+}
+
+}  // namespace cotime::run

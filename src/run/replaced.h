@@ -1,0 +1,61 @@
+// The C library's calls that this library replaces, and how it passes one on.
+#pragma once
+
+#include <pthread.h>
+#include <semaphore.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <ctime>
+#include <string_view>
+
+// NOLINTNEXTLINE(bugprone-reserved-identifier): what a fortified program calls for read().
+extern "C" ssize_t __read_chk(int file, void* buffer, size_t size, size_t room);
+
+namespace cotime::run {
+
+constexpr auto kPassedOn = std::to_array<std::string_view>(
+    {"__read_chk", "clock_gettime", "clock_nanosleep", "pthread_clockjoin_np", "pthread_cond_clockwait",
+     "pthread_mutex_clocklock", "pthread_rwlock_clockrdlock", "pthread_rwlock_clockwrlock", "read",
+     "sem_clockwait", "syscall", "timer_settime", "timerfd_create", "timerfd_gettime", "timerfd_settime"});
+
+consteval std::size_t place_of_call(std::string_view name) {
+  std::size_t place = 0;
+  while (kPassedOn.at(place) != name) ++place;
+  return place;
+}
+
+// The first call looks up all of them, and comes no later than this library's constructor. After that dlsym()
+// could wait for a lock that dlopen() holds, or run in a signal's handler.
+[[nodiscard]] void* next_definition(std::size_t place);
+
+// A call that succeeds leaves errno alone.
+class KeptErrno {
+ public:
+  KeptErrno() = default;
+  KeptErrno(const KeptErrno&) = delete;
+  KeptErrno& operator=(const KeptErrno&) = delete;
+  ~KeptErrno() { errno = usual_; }
+
+ private:
+  int usual_ = errno;
+};
+
+// For a call that gives 0 or -1.
+inline int with_errno(int failure) {
+  if (failure != 0) errno = failure;
+  return failure != 0 ? -1 : 0;
+}
+
+}  // namespace cotime::run
+
+#pragma GCC diagnostic ignored "-Wignored-attributes"  // Those of the C library's declarations.
+
+// The function that this library's own of that name hides.
+#define COTIME_NEXT(name) \
+  reinterpret_cast<decltype(&::name)>(::cotime::run::next_definition(::cotime::run::place_of_call(#name)))
+
+#define COTIME_REPLACES extern "C" [[gnu::visibility("default")]]

@@ -1,0 +1,61 @@
+#include "run/rhythm.h"
+
+#include <algorithm>
+#include <span>
+
+namespace cotime::run {
+namespace {
+
+// So many repetitions are no accident.
+constexpr int kHabit = 8;
+
+}  // namespace
+
+bool Rhythm::note(std::int64_t deadline) {
+  if (known_ != 0 && deadline == deadlines_[0]) return false;
+  std::ranges::rotate(deadlines_, deadlines_.end() - 1);
+  deadlines_[0] = deadline;
+  known_ = std::min(known_ + 1, deadlines_.size());
+  equal_steps_ = known_ > 2 && step(0) == step(1) ? equal_steps_ + 1 : 1;
+  return true;
+}
+
+bool Rhythm::repeats_after(std::int64_t span) const {
+  return span != 0 && std::ranges::count(std::span(deadlines_).first(known_), deadlines_[0] - span) != 0;
+}
+
+std::int64_t Rhythm::steady_step() const {
+  return equal_steps_ >= kHabit ? std::max<std::int64_t>(step(0), 0) : 0;
+}
+
+std::optional<Rhythm::Beat> Rhythm::shortest_beat() const {
+  for (std::size_t sleeps = 1; sleeps + 2 <= known_; ++sleeps) {
+    if (step(sleeps) == step(0)) return Beat{deadlines_[0] - deadlines_[sleeps], deadlines_[sleeps + 1]};
+  }
+  return std::nullopt;
+}
+
+std::optional<Rhythm::Beat> Rhythm::change(const Schedule& schedule, Beat present, std::int64_t now) {
+  const std::int64_t deadline = deadlines_[0];
+  const bool continues = present.period != 0 && (deadline - present.origin) % present.period == 0;
+  if (continues && step(0) % present.period == 0) {
+    const bool in_rounds = present.period < schedule.period && repeats_after(schedule.period);
+    if (step(0) == present.period) {
+      if (!in_rounds) skips_by_choice_ = 0;
+      return std::nullopt;
+    }
+    // A loop that overruns skips only the deadlines that have passed. One that has slowed down skips more.
+    const bool by_choice = now < deadline - present.period;
+    skips_by_choice_ = by_choice && (equal_steps_ > 1 || in_rounds) ? skips_by_choice_ + 1 : 0;
+    if (skips_by_choice_ < kHabit) return std::nullopt;
+    if (schedule.fits(steady_step())) return Beat{step(0), deadline};
+    return in_rounds ? std::optional(Beat{schedule.period, deadline}) : std::nullopt;
+  }
+  const bool one_of_several = repeats_after(present.period) && step(0) < present.period / equal_steps_;
+  const std::optional<Beat> beat = one_of_several ? std::nullopt : shortest_beat();
+  if (!beat || !schedule.fits(beat->period)) return std::nullopt;
+  // Unequal steps of whole periods are those of a loop that skips.
+  return equal_steps_ > 1 || step(0) % schedule.period != 0 ? beat : std::nullopt;
+}
+
+}  // namespace cotime::run

@@ -1,0 +1,42 @@
+// How a thread's absolute sleeps are known for a loop: the steps between their deadlines repeat.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "run/pace.h"
+
+namespace cotime::run {
+
+class Rhythm {
+ public:
+  struct Beat {
+    std::int64_t period;
+    std::int64_t origin;  // The deadline that is to fall on a tick.
+  };
+
+  // False if it is the same sleep again, as after a signal.
+  bool note(std::int64_t deadline);
+
+  // Whether an earlier deadline lies `span` before the last.
+  [[nodiscard]] bool repeats_after(std::int64_t span) const;
+
+  // Call it once for each new deadline. Gives the beat that the thread has taken up in place of `present`,
+  // whose period is 0 if there is none.
+  [[nodiscard]] std::optional<Beat> change(const Schedule& schedule, Beat present, std::int64_t now);
+
+  // A step that has repeated too often for chance, or 0.
+  [[nodiscard]] std::int64_t steady_step() const;
+
+ private:
+  [[nodiscard]] std::int64_t step(std::size_t age) const { return deadlines_[age] - deadlines_[age + 1]; }
+  [[nodiscard]] std::optional<Beat> shortest_beat() const;
+
+  std::array<std::int64_t, kMostSleepsInPeriod + 2> deadlines_{};  // The last comes first.
+  std::size_t known_ = 0;
+  std::int64_t equal_steps_ = 0;
+  std::int64_t skips_by_choice_ = 0;
+};
+
+}  // namespace cotime::run

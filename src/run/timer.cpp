@@ -1,0 +1,319 @@
+#include "run/timer.h"
+
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <cstring>
+
+#include "base/blocked_signals.h"
+#include "clock/tracker.h"
+#include "run/replaced.h"
+#include "run/timer_clock.h"
+#include "run/trust.h"
+
+namespace cotime::run {
+namespace {
+
+// Covers nearly every wake-up, and leaves the wait enough for a sleep from which it learns how long to spin.
+constexpr std::int64_t kLead = 300'000;
+// A bell may be earlier by what the drift has changed. If it is earlier than this, it is set again.
+constexpr std::int64_t kLongestWait = 2 * kLead;
+// Over a longer time that change could outgrow the lead. A read that blocks so long looks again half-way.
+constexpr std::int64_t kLongestStage = 100'000'000;
+
+constinit std::array<Timer, 64> timers;
+constinit std::atomic<bool> any_timer;
+
+// A page to itself, which is all zeros in a forked child.
+alignas(4096) constinit std::array<std::atomic<pid_t>, 4096 / sizeof(pid_t)> holders;
+
+bool blocks(int file) { return (::fcntl(file, F_GETFL) & O_NONBLOCK) == 0; }
+
+}  // namespace
+
+// Makes a change here and in the kernel one step, as the kernel's own lock does. It is never held through a
+// wait. Its holder runs no handler, is not cancelled, and has the priority of any thread that waits.
+class Timer::Lock {
+ public:
+  explicit Lock(const Timer& timer) : holder_(holders[&timer - timers.data()]) {
+    for (pid_t nobody = 0;
+         !holder_.compare_exchange_strong(nobody, self_) && ask(FUTEX_LOCK_PI_PRIVATE) != 0;)
+      nobody = 0;
+  }
+  Lock(const Lock&) = delete;
+  Lock& operator=(const Lock&) = delete;
+  ~Lock() {
+    if (pid_t alone = self_; !holder_.compare_exchange_strong(alone, 0)) ask(FUTEX_UNLOCK_PI_PRIVATE);
+  }
+
+ private:
+  long ask(int operation) { return COTIME_NEXT(syscall)(SYS_futex, &holder_, operation, 0, nullptr); }
+
+  BlockedSignals blocked_;
+  clock::Unobtrusive unobtrusive_;
+  std::atomic<pid_t>& holder_;
+  pid_t self_ = ::gettid();
+};
+
+// Expiries that a read has taken.
+struct Timer::Due {
+  std::int64_t count = 0;
+  std::optional<Aim> aim;  // Of the last. Empty if there is none.
+  Tally* tally = nullptr;
+  std::uint64_t settings = 0;
+};
+
+struct Timer::Setting {
+  std::int64_t first;  // On the program's CLOCK_MONOTONIC. 0 on a clock that is not moved.
+  std::int64_t period;
+};
+
+Timer* Timer::find(int file) {
+  if (!any_timer || file < 0) return nullptr;
+  auto* const found = std::ranges::find(timers, file, [](const Timer& timer) { return timer.file_.load(); });
+  return found != timers.end() ? found : nullptr;
+}
+
+// A place that is unused, or else that of a timer which is gone or stopped. Null if there is none.
+Timer* Timer::find_place(int file) {
+  if (!any_timer) ::madvise(holders.data(), sizeof holders, MADV_WIPEONFORK);
+  any_timer = true;
+  for (Timer& timer : timers) {
+    if (int found = -1; timer.file_.compare_exchange_strong(found, file) || found == file) return &timer;
+  }
+  for (Timer& timer : timers) {
+    const Lock lock(timer);
+    if (timer.is_set_in_kernel(timer.file_)) continue;
+    timer.period_ = timer.rings_at_ = 0;
+    timer.file_ = file;
+    return &timer;
+  }
+  return nullptr;
+}
+
+// A descriptor can be closed in too many ways to watch them all.
+bool Timer::is_set_in_kernel(int file) const {
+  itimerspec setting{};
+  return file_ == file && period_ != 0 && COTIME_NEXT(timerfd_gettime)(file, &setting) == 0 &&
+         plain_time(&setting.it_interval) == period_.load();
+}
+
+std::optional<Timer::Setting> Timer::set_kernels(int file, int flags, itimerspec setting, itimerspec* old) {
+  const std::int64_t given = first_expiry(setting);
+  const bool absolute = (flags & TFD_TIMER_ABSTIME) != 0;
+  Setting result{INT64_MAX, given != 0 ? plain_time(&setting.it_interval).value_or(0) : 0};
+  if (given != 0) {
+    const auto ahead = !absolute ? 0 : moved_clock_ahead([&](itimerspec& probe) {
+      return COTIME_NEXT(timerfd_settime)(file, flags, &probe, std::exchange(old, nullptr)) == 0 &&
+             COTIME_NEXT(timerfd_gettime)(file, &probe) == 0;
+    });
+    result.first = !ahead ? 0 : absolute ? given - *ahead : program_now(CLOCK_MONOTONIC) + given;
+    if (ahead)
+      setting.it_value = for_kernel(given + slack_until(result.first), absolute ? program_offset() : 0);
+  }
+  if (COTIME_NEXT(timerfd_settime)(file, flags, &setting, old) != 0) return std::nullopt;
+  return result;
+}
+
+int Timer::set(int file, int flags, itimerspec setting, itimerspec* old) {
+  const Schedule& schedule = ledger()->schedule;
+  Timer* timer = find(file);
+  if (timer == nullptr && file >= 0 && first_expiry(setting) != 0 &&
+      schedule.fits(plain_time(&setting.it_interval).value_or(0)))
+    timer = find_place(file);
+  const auto apply = [&] {
+    std::optional<Lock> lock;
+    if (timer != nullptr) lock.emplace(*timer);
+    const auto made = set_kernels(file, flags, setting, old);
+    if (!made) return errno;
+    const bool placed = timer != nullptr && timer->file_ == file;
+    const bool moved = placed && made->first != 0 && schedule.fits(made->period);
+    if (!moved && made->period != 0) ledger()->unfit_period = made->period;
+    if (placed) timer->replace(made->first, moved ? made->period : 0, *old);
+    return 0;
+  };
+  itimerspec unwanted{};
+  if (old == nullptr) old = &unwanted;
+  return with_errno(apply());
+}
+
+// `old` is what the kernel had.
+void Timer::replace(std::int64_t first, std::int64_t period, itimerspec& old) {
+  const std::int64_t overdue = program_now(CLOCK_MONOTONIC) - next_ - loop_.delay();
+  loop_.stop(show(old) && overdue >= 0 ? overdue / period_ + 1 : 0);
+  if (period != 0) loop_.start(period, first);
+  period_ = period;
+  next_ = first;
+  rings_at_ = 0;
+  repeated_ = false;
+  suspended_ = time_suspended();
+  ++settings_;
+}
+
+void Timer::forget(int file) {
+  const Lock lock(*this);
+  itimerspec none{};
+  if (file_ != file) return;
+  replace(INT64_MAX, 0, none);
+  loop_ = {};
+  file_ = -1;
+}
+
+// If the kernel's setting is a bell, puts the time until the program's next expiry in its place.
+bool Timer::show(itimerspec& setting) const {
+  if (rings_at_ == 0 || plain_time(&setting.it_interval) != period_.load()) return false;
+  const std::int64_t left = next_ + loop_.delay() - program_now(CLOCK_MONOTONIC);
+  setting.it_value = to_timespec(Nanos{repeated_ || left <= 0 ? modulo(left - 1, period_) + 1 : left});
+  return true;
+}
+
+int Timer::get(int file, itimerspec* setting) {
+  return with_errno([&] {
+    const Lock lock(*this);
+    if (COTIME_NEXT(timerfd_gettime)(file, setting) != 0) return errno;
+    if (file_ == file) show(*setting);
+    return 0;
+  }());
+}
+
+// One thread may serve all the timers and have a loop besides, so the wait for one must cover no other's
+// tick.
+std::int64_t Timer::bell_lead(std::int64_t now) {
+  std::int64_t shortest = ledger()->schedule.period;
+  if (const std::int64_t leaders = pace().lead().period) shortest = std::min(shortest, leaders);
+  for (const Timer& timer : timers) {
+    const std::int64_t period = timer.period_;
+    if (period != 0 && timer.rings_at_ > now - kLongestStage) shortest = std::min(shortest, period);
+  }
+  return std::min(kLead, shortest - shortest / 4);
+}
+
+// A relative time means the same on every clock.
+void Timer::ring_at(int file, std::int64_t kernel_time) {
+  rings_at_ = kernel_time;
+  const itimerspec bell{to_timespec(Nanos{period_}), for_kernel(kernel_time, kernel_now())};
+  COTIME_NEXT(timerfd_settime)(file, 0, &bell, nullptr);
+}
+
+void Timer::ring_for_next(int file, const Fix& fix, bool in_stages) {
+  const Aim aim = loop_.aim_at(next_, fix);
+  std::int64_t left = aim.left;
+  rings_at_ = fix.kernel;  // It counts among the timers that run.
+  if (aim.on_tick) left += drift_over(left) - (period_ > kLeastSpare ? bell_lead(fix.kernel) : 0);
+  ring_at(file, fix.kernel + (in_stages && left > kLongestStage ? left / 2 : left));
+}
+
+void Timer::ring_again(int file, bool in_stages) {
+  const Fix fix = take_fix();
+  const Lock lock(*this);
+  if (!repeated_ || !is_set_in_kernel(file)) return;
+  loop_.follow(fix, false);
+  ring_for_next(file, fix, in_stages);
+}
+
+// The program has made a setting that is not moved. What was read is not of that one if it stops the timer,
+// or if its first expiry is yet to come or to be read.
+bool Timer::is_cancelled(int file) const {
+  itimerspec setting{};
+  if (COTIME_NEXT(timerfd_gettime)(file, &setting) != 0) return false;
+  if (next_ == INT64_MAX) return true;
+  if (plain_time(&setting.it_interval) != 0) return program_now(CLOCK_MONOTONIC) + kLongestWait < next_;
+  pollfd expired{file, POLLIN, 0};
+  return plain_time(&setting.it_value) != 0 || ::poll(&expired, 1, 0) == 1;
+}
+
+// Under the lock, after the kernel has counted `rings`. It sets the next bell now, so that no system call
+// comes between the tick and the program.
+Timer::Due Timer::take(int file, std::uint64_t rings, const Fix& fix, bool in_stages) {
+  const std::int64_t period = period_;
+  const std::int64_t to_deadline = next_ - program_now(CLOCK_MONOTONIC);
+  loop_.follow(fix, repeated_ && to_deadline <= kLongestWait);
+  Aim aim = loop_.aim_at(next_, fix);
+  const std::int64_t since_fix = kernel_now() - fix.kernel;
+  if (aim.left - since_fix > kLongestWait) {
+    if (in_stages || to_deadline > kLongestWait) {
+      ring_for_next(file, fix, in_stages);
+      return {};
+    }
+    // It has just been given a later tick. A program that was told of an expiry must neither wait nor go
+    // without.
+    aim = {.fix = fix, .time = next_, .left = since_fix + to_deadline, .on_tick = false};
+  }
+  std::int64_t count = std::max<std::int64_t>(since_fix - aim.left, 0) / period + 1;
+  aim.time += (count - 1) * period;
+  aim.left += (count - 1) * period;
+  next_ += count * period;
+  loop_.keep_lead(aim.time);
+  loop_.pass_to(next_ - period + loop_.delay());
+  ring_for_next(file, fix, false);
+  // On CLOCK_BOOTTIME the kernel's count takes in a suspend.
+  const std::int64_t slept = time_suspended() - suspended_;
+  if (slept >= period) {
+    count = std::clamp(static_cast<std::int64_t>(rings), count, count + slept / period);
+    suspended_ += slept;
+  }
+  // The first expiry comes before the step that puts it on a tick.
+  const bool counts = std::exchange(repeated_, true) || !aim.on_tick;
+  return {count, aim, counts ? &loop_.tally() : nullptr, settings_};
+}
+
+// Waits for the expiry that the kernel has announced, and turns its `count` into the program's. `bell` is the
+// setting for which that may be early, or 0.
+Timer::Answer Timer::answer(int file, std::uint64_t& count, std::uint64_t bell, bool in_stages) {
+  const KeptErrno kept;
+  Due due;
+  {
+    const Fix fix = take_fix();
+    const Lock lock(*this);
+    if (!is_set_in_kernel(file)) {
+      if (file_ != file) return Answer::kGiven;
+      const bool cancelled = period_ == 0 && bell != 0 && bell != settings_ && is_cancelled(file);
+      period_ = rings_at_ = 0;
+      return cancelled ? Answer::kNotYet : Answer::kGiven;
+    }
+    loop_.enrol();
+    due = take(file, count, fix, in_stages);
+  }
+  if (!due.aim) return Answer::kNotYet;
+  Aim& aim = *due.aim;
+  for (Aim::End end = Aim::End::kLost;;) {
+    const Look look = look_at_trust();
+    const bool lost = look.fix.stretch() != aim.fix.stretch();
+    if ((look.interrupted || (lost && end == Aim::End::kSignal)) && notice_ends_reads() && blocks(file)) {
+      const Lock lock(*this);
+      if (settings_ == due.settings) next_ -= due.count * period_, ring_at(file, look.fix.kernel);
+      return Answer::kInterrupted;
+    }
+    if (lost) aim.on_tick = aim.fix.trusted = false;
+    end = aim.approach(true);
+    if (settings_ != due.settings) return Answer::kNotYet;
+    if (end == Aim::End::kLost) aim.on_tick = aim.fix.trusted = false;
+    if (end == Aim::End::kLost || end == Aim::End::kSignal) continue;
+    aim.arrive(end, due.tally);
+    count = due.count;
+    return Answer::kGiven;
+  }
+}
+
+ssize_t Timer::read(int file, void* buffer, std::size_t size) {
+  const bool in_stages = rings_at_ > kernel_now() + kLongestStage && blocks(file);
+  if (in_stages) ring_again(file, true);
+  for (;;) {
+    const std::uint64_t settings = settings_;
+    const std::uint64_t bell = rings_at_ != 0 ? settings : 0;
+    const ssize_t got = COTIME_NEXT(read)(file, buffer, size);
+    std::uint64_t count = 0;
+    if (got < 0 && in_stages) ring_again(file, false);
+    if (got != sizeof count || (period_ == 0 && bell == 0)) return got;
+    std::memcpy(&count, buffer, sizeof count);
+    const Answer given = answer(file, count, bell, in_stages);
+    if (given == Answer::kInterrupted) return with_errno(EINTR);
+    std::memcpy(buffer, &count, sizeof count);
+    if (given == Answer::kGiven) return got;
+  }
+}
+
+}  // namespace cotime::run

@@ -1,0 +1,61 @@
+// A periodic timerfd of the program. From its first read on, the kernel makes it readable a little before
+// each tick, and the read waits for the rest. So the kernel's timer is only a bell: what has expired is kept
+// here.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <ctime>
+#include <optional>
+
+#include "run/loop.h"
+
+namespace cotime::run {
+
+class Timer {
+ public:
+  // Null if no periodic timer has been set under this number.
+  [[nodiscard]] static Timer* find(int file);
+
+  // As timerfd_settime(), timerfd_gettime() and read() do.
+  [[nodiscard]] static int set(int file, int flags, itimerspec setting, itimerspec* old);
+  [[nodiscard]] int get(int file, itimerspec* setting);
+  [[nodiscard]] ssize_t read(int file, void* buffer, std::size_t size);
+
+  // Its number has come to mean another timer.
+  void forget(int file);
+
+ private:
+  class Lock;
+  struct Due;
+  struct Setting;
+  enum class Answer : std::uint8_t { kGiven, kNotYet, kInterrupted };
+
+  [[nodiscard]] static Timer* find_place(int file);
+  [[nodiscard]] static std::int64_t bell_lead(std::int64_t now);
+  [[nodiscard]] static std::optional<Setting> set_kernels(int file, int flags, itimerspec setting,
+                                                          itimerspec* old);
+
+  [[nodiscard]] bool is_set_in_kernel(int file) const;
+  [[nodiscard]] bool is_cancelled(int file) const;
+  void replace(std::int64_t first, std::int64_t period, itimerspec& old);
+  bool show(itimerspec& setting) const;
+  void ring_at(int file, std::int64_t kernel_time);
+  void ring_for_next(int file, const Fix& fix, bool in_stages);
+  void ring_again(int file, bool in_stages);
+  [[nodiscard]] Due take(int file, std::uint64_t rings, const Fix& fix, bool in_stages);
+  [[nodiscard]] Answer answer(int file, std::uint64_t& count, std::uint64_t bell, bool in_stages);
+
+  std::atomic<int> file_ = -1;
+  std::atomic<std::uint64_t> settings_ = 0;  // How often the program has set it.
+  std::atomic<std::int64_t> period_ = 0;     // 0 unless the present setting is moved.
+  std::atomic<std::int64_t> rings_at_ = 0;   // On the kernel's clock. 0 while the program's setting stands.
+
+  // These are under the lock, as is every change of those above but the first.
+  std::int64_t next_ = 0;  // The first expiry that has not been read, on the program's clock.
+  std::int64_t suspended_ = 0;
+  bool repeated_ = false;  // An expiry of this setting has been read.
+  Loop loop_;
+};
+
+}  // namespace cotime::run

@@ -1,0 +1,64 @@
+// Which clock a timer is on. No call tells it, and an absolute time must be translated only on one that is
+// moved.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+#include <optional>
+#include <utility>
+
+#include "base/kernel_clocks.h"
+#include "run/program_clock.h"
+#include "run/session.h"
+
+namespace cotime::run {
+
+// The first expiry, or 0 if the setting disarms the timer, means "never", or would be refused.
+[[nodiscard]] inline std::int64_t first_expiry(const itimerspec& setting) {
+  return plain_time(&setting.it_interval) ? plain_time(&setting.it_value).value_or(0) : 0;
+}
+
+// By how much a timer's clock is ahead of CLOCK_MONOTONIC, if it is moved. That shows in the time left until
+// a distant expiry, so the timer must be set again. `set_and_get` sets an absolute time, and reads the
+// setting back.
+template <class SetAndGet>
+[[nodiscard]] std::optional<std::int64_t> moved_clock_ahead(SetAndGet set_and_get) {
+  constexpr std::int64_t kDistant = INT64_MAX / 2;
+  itimerspec setting{.it_value = to_timespec(Nanos{kDistant})};
+  const std::int64_t before = kernel_now();
+  const std::int64_t suspended = time_suspended();
+  if (!set_and_get(setting)) return std::nullopt;
+  const std::int64_t width = kernel_now() - before;
+  const Nanos left = std::chrono::seconds{setting.it_value.tv_sec} + Nanos{setting.it_value.tv_nsec};
+  for (const std::int64_t ahead : {std::int64_t{0}, suspended}) {
+    const std::int64_t passed = kDistant - left.count() - ahead - before;
+    if (passed >= 0 && passed <= 2 * width) return ahead;
+  }
+  return std::nullopt;
+}
+
+// What a span of the program's clock may gain on the kernel's, at the present drift.
+[[nodiscard]] inline std::int64_t drift_over(std::int64_t span) {
+  return static_cast<std::int64_t>(static_cast<double>(std::max<std::int64_t>(span, 0)) * ledger()->drift);
+}
+
+// What a timer's expiry is put off by. The program's clock has the kernel's rate until a loop locks, and then
+// the schedule's. The timer must be early at neither.
+[[nodiscard]] inline std::int64_t slack_until(std::int64_t time) {
+  return std::max<std::int64_t>(drift_over(time - program_now(CLOCK_MONOTONIC)), 0);
+}
+
+// As timer_settime() does. `set` and `get` are the kernel's calls for that timer.
+template <class Set, class Get>
+int set_signal_timer(int flags, const itimerspec* setting, itimerspec* old, Set set, Get get) {
+  const bool absolute = (flags & TIMER_ABSTIME) != 0 && setting != nullptr && ledger() != nullptr;
+  const std::int64_t first = absolute ? first_expiry(*setting) : 0;
+  if (first == 0) return set(setting, old);
+  itimerspec translated = *setting;  // `old` may be the same object.
+  const auto ahead = moved_clock_ahead(
+      [&](itimerspec& probe) { return set(&probe, std::exchange(old, nullptr)) == 0 && get(&probe) == 0; });
+  if (ahead) translated.it_value = for_kernel(first + slack_until(first - *ahead));
+  return set(&translated, old);
+}
+
+}  // namespace cotime::run

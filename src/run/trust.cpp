@@ -1,0 +1,110 @@
+#include "run/trust.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <csignal>
+
+#include "clock/proc_text.h"
+#include "clock/tracker.h"
+#include "run/session.h"
+
+namespace cotime::run {
+namespace {
+
+constexpr unsigned kNotEnrolled = UINT_MAX;
+
+constinit LedgerAddress address{};
+constinit std::atomic<unsigned> enrolling = kNotEnrolled;  // These two are values of forks().
+constinit std::atomic<unsigned> enrolled = kNotEnrolled;
+constinit std::atomic<Notice> unshared;  // For a process that the command cannot know.
+constinit std::atomic<std::atomic<Notice>*> notice = &unshared;
+constinit std::atomic<std::uint64_t> last_stretch;
+
+// A length of 0 is all the rest.
+bool set_lock(int file, short kind, off_t start, off_t length) {
+  flock range{.l_type = kind, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+  return ::fcntl(file, F_SETLK, &range) == 0;
+}
+
+bool may_be_handled_here(int signal, struct sigaction& action) {
+  sigset_t blocked;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  ::sigaction(signal, nullptr, &action);
+  return ::sigismember(&blocked, signal) == 0 && action.sa_handler != SIG_IGN && action.sa_handler != SIG_DFL;
+}
+
+// The kernel gives a process's signal to the main thread if it can.
+bool main_thread_takes(int signal) {
+  const clock::Unobtrusive unobtrusive;
+  std::uint64_t blocked = 0;
+  bool ended = false;
+  clock::for_each_line<256>("/proc/self/status", [&](std::string_view line, std::string_view /*end*/) {
+    constexpr std::string_view kLabel = "SigBlk:\t";
+    ended = ended || line.starts_with("State:\tZ");
+    if (line.starts_with(kLabel)) std::from_chars(line.begin() + kLabel.size(), line.end(), blocked, 16);
+    return true;
+  });
+  return !ended && (blocked >> static_cast<unsigned>(signal - 1) & 1U) == 0;
+}
+
+// True if the calling thread has run a handler for it.
+bool send(int signal) {
+  struct sigaction action{};
+  const bool here =
+      may_be_handled_here(signal, action) && (::gettid() == ::getpid() || !main_thread_takes(signal));
+  ++ledger()->signals;  // First, since the signal may end the process.
+  here ? ::tgkill(::getpid(), ::gettid(), signal) : ::kill(::getpid(), signal);
+  return here;
+}
+
+}  // namespace
+
+// A lock outlives exec(), and the new program may have no loop.
+void prepare_notice(const char* words) {
+  if (words == nullptr || ledger()->schedule.untrusted_signal == 0) return;
+  address = LedgerAddress::of(words);
+  if (address.is_at(address.number)) set_lock(address.number, F_UNLCK, 0, 0);
+}
+
+void enrol_for_notice(std::uint64_t loop) {
+  if (ledger()->schedule.untrusted_signal == 0 || !has_started() || enrolling.exchange(forks()) == forks())
+    return;
+  const clock::Unobtrusive unobtrusive;
+  auto& notices = ledger()->notices;
+  const int file = address.open();  // For good, since closing it would end the lock.
+  std::size_t place = file < 0 ? notices.size() : 0;
+  while (place < notices.size() && !set_lock(file, F_WRLCK, static_cast<off_t>(place), 1)) ++place;
+  notice = place < notices.size() ? &notices[place] : &unshared;
+  *notice = unshared = Notice{.owner = static_cast<std::uint32_t>(loop)};
+  last_stretch = 0;
+  enrolled = forks();
+}
+
+Look look_at_trust() {
+  if (enrolled != forks()) return {take_fix(), false};
+  for (;;) {
+    std::atomic<Notice>& shared = *notice;
+    Notice seen = shared;  // These two first, so that an old fix undoes nothing that a newer one has done.
+    std::uint64_t last = last_stretch;
+    if (seen.owner != unshared.load().owner) {  // The program has closed the file, and another has the place.
+      notice = &unshared;
+      continue;
+    }
+    const Fix fix = take_fix();
+    const bool tells = !seen.told() && (!fix.trusted || (last != 0 && last != fix.stretch()));
+    if (!last_stretch.compare_exchange_strong(last, fix.stretch())) continue;
+    if (!tells && seen.told() != fix.trusted) return {fix, false};
+    if (!shared.compare_exchange_strong(seen, seen.next(!fix.trusted))) continue;
+    return {fix, tells && send(ledger()->schedule.untrusted_signal)};
+  }
+}
+
+bool notice_ends_reads() {
+  const int signal = ledger()->schedule.untrusted_signal;
+  struct sigaction action{};
+  return signal != 0 && may_be_handled_here(signal, action) && (action.sa_flags & SA_RESTART) == 0;
+}
+
+}  // namespace cotime::run

@@ -1,0 +1,148 @@
+// drawn run SEED: a program of drawn threads, which runs until its input ends. See plain.h.
+//
+// Each loop prints its thread, its period, how many periods it lived from its third firing and in all, and
+// how often it fired within 100 us of a tick. The last line has how often a loop began, and how far the clock
+// has left the truth.
+#include <poll.h>
+#include <semaphore.h>
+
+#include <random>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "plain.h"
+
+namespace plain {
+namespace {
+
+constexpr std::array<Nanos, 5> kPeriods{1ms, 2ms, 4ms, 6ms, 10ms};
+
+std::atomic<bool> ending;
+auto& starts = *static_cast<std::atomic<int>*>(
+    ::mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+thread_local int own_timer = -1;
+
+class Actor {
+ public:
+  explicit Actor(std::uint64_t seed) : dice_(seed) {}
+
+  // Each act has a thread of its own, which is sent signals.
+  void live() {
+    while (!ending) {
+      std::atomic<bool> done = false;
+      const Nanos pause = span(20ms) + 1ms;
+      std::thread thread([&] { act(), done = true; });
+      for (; !done; std::this_thread::sleep_for(pause)) ::pthread_kill(thread.native_handle(), SIGUSR2);
+      thread.join();
+    }
+  }
+
+ private:
+  Nanos span(Nanos most) { return Nanos{dice_() % most.count()}; }
+  bool one_in(unsigned odds) { return dice_() % odds == 0; }
+
+  void act() {
+    switch (dice_() % 6) {
+      case 0:
+        return wait_in_other_ways();
+      case 1:
+        return in_child([child = Actor(dice_())]() mutable { child.loop(), execute_again(); });
+      default:
+        return loop();
+    }
+  }
+
+  void loop() {
+    const Nanos period = kPeriods[dice_() % kPeriods.size()];
+    const bool skips = one_in(2);
+    const Nanos start = now() + span(period);
+    if (one_in(2)) {
+      own_timer = ::timerfd_create(CLOCK_MONOTONIC, skips ? TFD_NONBLOCK : 0);
+      set_timer(own_timer, start + period, period, TFD_TIMER_ABSTIME);
+    }
+    ++starts;
+    const int firings = 20 + static_cast<int>(dice_() % 60);
+    int in_phase = 0;
+    Nanos deadline = start;
+    Nanos third{};
+    for (int firing = 1; firing <= firings; ++firing) {
+      deadline =
+          own_timer >= 0 ? deadline + read_timer() * period : sleep(deadline, period, skips && firing > 3);
+      in_phase += (truth() + 2us) % period < 100us ? 1 : 0;
+      require(now() >= deadline, "an expiry came early");
+      if (firing == 3) third = deadline;
+      if (one_in(20)) std::this_thread::sleep_for(span(3 * period));
+    }
+    if (own_timer >= 0) stop_timer(period);
+    ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld %d\n", ::gettid(), period.count(), (deadline - third) / period,
+              (deadline - start) / period, in_phase);
+  }
+
+  static Nanos sleep(Nanos last, Nanos period, bool skips) {
+    const Nanos deadline = last + period * (skips ? (now() - last) / period + 1 : 1);
+    sleep_to(deadline);
+    return deadline;
+  }
+
+  static std::int64_t read_timer() {
+    for (pollfd bell{own_timer, POLLIN, 0};; ::poll(&bell, 1, -1)) {
+      if (const std::int64_t count = expiries(own_timer)) return count;
+      require(errno == EAGAIN, "a read was not restarted");
+    }
+  }
+
+  static void stop_timer(Nanos period) {
+    set_timer(own_timer, 0s, 0s);
+    std::this_thread::sleep_for(period);
+    pollfd bell{own_timer, POLLIN, 0};
+    require(::poll(&bell, 1, 0) <= 0, "a timer fired after its stop");
+    ::close(std::exchange(own_timer, -1));
+  }
+
+  void wait_in_other_ways() {
+    for (int round = 0; round < 10; ++round) {
+      Nanos end = now() + span(5ms);
+      const timespec due = to_timespec(end);
+      sem_t empty;
+      ::sem_init(&empty, 0, 0);
+      while (::sem_clockwait(&empty, CLOCK_MONOTONIC, &due) != 0 && errno == EINTR) continue;
+      require(now() >= end, "a semaphore timed out early");
+      const Nanos length = span(5ms);
+      end = now() + length;
+      std::this_thread::sleep_for(length);
+      require(now() >= end, "a relative sleep ended early");
+    }
+  }
+
+  std::mt19937_64 dice_;
+};
+
+void run(std::uint64_t seed) {
+  const auto ask = [](int) {
+    const int usual = errno;
+    itimerspec setting{};
+    static_cast<void>(::timerfd_gettime(own_timer, &setting));
+    now();
+    errno = usual;
+  };
+  handle(SIGUSR1, ask, SA_RESTART);
+  handle(SIGUSR2, ask, SA_RESTART);
+  std::mt19937_64 dice(seed);
+  const Nanos before = lead();
+  std::vector<std::thread> threads(1 + seed % 4);
+  for (std::thread& thread : threads) thread = std::thread(&Actor::live, Actor(dice()));
+  ::alarm(0);
+  while (std::getchar() != EOF) continue;
+  ::alarm(30);
+  ending = true;
+  for (std::thread& thread : threads) thread.join();
+  ::dprintf(STDOUT_FILENO, "%d %ld\n", starts.load(), (lead() - before).count());
+}
+
+}  // namespace
+}  // namespace plain
+
+int main(int /*argc*/, char** argv) {
+  return plain::run_case(argv, {{"run", [&] { plain::run(std::stoul(argv[2])); }}});
+}

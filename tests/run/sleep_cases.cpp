@@ -1,0 +1,175 @@
+// sleep_cases CASE [ARGUMENT]...: programs with loops that sleep. See plain.h.
+#include <dlfcn.h>
+#include <poll.h>
+#include <sys/resource.h>
+
+#include <thread>
+#include <vector>
+
+#include "beneath.h"
+#include "plain.h"
+
+namespace plain {
+namespace {
+
+std::vector<std::string> arguments;
+
+// Returns the least by which the truth was ahead of a deadline, from the fourth on.
+Nanos loop(Nanos& deadline, Nanos period, int ticks) {
+  Nanos least = Nanos::max();
+  for (int tick = 0; tick < ticks; ++tick) {
+    sleep_to(deadline += period);
+    if (tick >= 3) least = std::min(least, truth() - deadline);
+  }
+  return least;
+}
+
+void loop_beside(Nanos deadline, Nanos period) {
+  std::thread([=]() mutable { loop(deadline, period, INT32_MAX); }).detach();
+  std::this_thread::sleep_for(20 * period);
+}
+
+void same_deadlines() {
+  const Nanos start = now();
+  Nanos deadline = start;
+  loop(deadline, 5ms, 4);
+  const Nanos first = lead();
+  loop_beside(deadline, 5ms);
+  for (int axis = 0; axis < 12; ++axis) {
+    std::thread([&] {
+      deadline = start + (now() - start) / 5ms * 5ms;
+      loop(deadline, 5ms, 4);
+      require(abs(lead() - first) < 2ms, "two threads have other ticks for the same deadline");
+    }).join();
+  }
+}
+
+void begins_again() {
+  Nanos deadline = now();
+  loop(deadline, 20ms, 4);
+  loop_beside(now(), 1ms);
+  for (int overrun = 0; overrun < 8; ++overrun) loop(deadline = now() + 13ms, 20ms, 4);
+}
+
+void stages() {
+  Nanos deadline = now();
+  std::thread([&] { loop(deadline, 1ms, 5); }).join();
+  const Nanos before = lead();
+  loop(deadline = time_with_phase(100ms, 50ms), 100ms, 3);
+  require(lead() > before, "a loop that has ended keeps the next from being punctual");
+  std::thread(now).join();
+  execute_again();
+}
+
+// The new program's first reading is that of a library's constructor.
+void executes() {
+  Nanos deadline = time_with_phase(100ms, 90ms);
+  loop(deadline, 100ms, 3);
+  execute_again();
+}
+
+// The test marks a pause between the line and the end of the input.
+void slow_beside_fast() {
+  loop_beside(now(), 1ms);
+  Nanos deadline = time_with_phase(100ms, 94ms);
+  const Nanos before = loop(deadline, 100ms, 8);
+  ::dprintf(STDOUT_FILENO, "locked\n");
+  for (pollfd input{STDIN_FILENO, POLLIN, 0}; ::poll(&input, 1, 0) == 0;) {
+    sleep_to(deadline += 100ms);
+    require(truth() - deadline > before - 3ms, "the slow loop lost its pace");
+  }
+  require(loop(deadline, 100ms, 10) < before + 50ms, "the slow loop stood for a period");
+}
+
+void little_to_spare() {
+  constexpr int kSleeps = 2000;
+  Nanos deadline = now();
+  loop(deadline, 40us, 4);
+  for (int sleep = 0; sleep < kSleeps; ++sleep) sleep_to(deadline += ((now() - deadline) / 40us + 1) * 40us);
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  require(usage.ru_nvcsw > kSleeps / 4, "the thread no longer sleeps");
+}
+
+// Each of these two loses at least 100 ticks.
+void stalls() {
+  Nanos deadline = now();
+  loop(deadline, 1ms, 4);
+  std::this_thread::sleep_for(105ms);
+  loop(deadline = now(), 1ms, 4);
+}
+
+void overruns() {
+  Nanos deadline = now();
+  loop(deadline, 1ms, 4);
+  for (int tick = 0; tick < 100; ++tick) {
+    std::this_thread::sleep_for(1100us);
+    sleep_to(deadline += 2ms);
+  }
+}
+
+// The first argument is the phase of its start, in ms. Each other is a sleep, in us after the period's first.
+void several_sleeps() {
+  Nanos deadline = time_with_phase(4ms, 1ms * std::stol(arguments[0]) + 500us);
+  for (int tick = 0; tick < 50; ++tick) {
+    sleep_to(deadline += 4ms);
+    for (std::size_t each = 1; each < arguments.size(); ++each)
+      sleep_to(deadline + 1us * std::stol(arguments[each]));
+  }
+  require((deadline - lead() + 50us) % 4ms < 100us, "the period does not begin on a tick");
+}
+
+// Two loops of one period. The second's tick is 16 ms after its deadline, and it skips if it is behind.
+void crowded() {
+  loop_beside(time_with_phase(20ms, 1ms), 20ms);
+  Nanos deadline = time_with_phase(20ms, 4ms);
+  loop(deadline, 20ms, 3);
+  for (int unbroken = 0; unbroken < 10;) {
+    std::this_thread::sleep_for(6ms);
+    const std::int64_t skipped = (now() - deadline) / 20ms;
+    unbroken = skipped == 0 ? unbroken + 1 : 0;
+    sleep_to(deadline += (skipped + 1) * 20ms);
+  }
+}
+
+void cancelled() {
+  for (const bool reads : {false, true}) {
+    std::atomic<int> ticks = 0;
+    bool unwound = false;
+    std::thread waiter([&] {
+      const std::unique_ptr<bool, void (*)(bool*)> note(&unwound, [](bool* flag) { *flag = true; });
+      const int timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+      set_timer(timer, 250us, 250us);
+      for (Nanos deadline = now();; ++ticks)
+        reads ? static_cast<void>(expiries(timer)) : sleep_to(deadline += 5ms);
+    });
+    while (ticks < 10) std::this_thread::sleep_for(1ms);
+    ::pthread_cancel(waiter.native_handle());
+    waiter.join();
+    require(unwound, "a cancelled thread was not unwound");
+  }
+}
+
+void loads() { require(::dlopen(arguments[0].c_str(), RTLD_NOW) != nullptr, "the module was not loaded"); }
+
+}  // namespace
+}  // namespace plain
+
+int main(int argc, char** argv) {
+  using namespace plain;
+  arguments.assign(argv + 2, argv + argc);
+  return run_case(argv,
+                  {{"same_deadlines", same_deadlines},
+                   {"begins_again", begins_again},
+                   {"stages", stages},
+                   {"slow_beside_fast", slow_beside_fast},
+                   {"little_to_spare", little_to_spare},
+                   {"stalls", stalls},
+                   {"overruns", overruns},
+                   {"several_sleeps", several_sleeps},
+                   {"crowded", crowded},
+                   {"cancelled", cancelled},
+                   {"loads", loads},
+                   {"executes", executes}},
+                  beneath::began);
+}

@@ -1,0 +1,119 @@
+"""Programs with several loops, timers, modules and children get from `cotime run` what the kernel gives."""
+
+import errno
+import json
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from controller import MS, Controller, ticks_in_phase, under_run
+from rig import PREFIX, run, wait_for
+
+SLEEPS, TIMERS = PREFIX / "tests/sleep_cases", PREFIX / "tests/timer_cases"
+
+
+def report_of(plant, *program, period="1ms"):
+    log = run(*under_run(plant, "--json", "--period", period, *program), timeout=60).stderr
+    return json.loads(log.splitlines()[-1])
+
+
+def start_locked(plant, *words):
+    process = plant.start(*under_run(plant, "--period", "1ms", *words), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True)
+    assert process.stdout.readline() == "locked\n"
+    return process
+
+
+@pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "stages", "executes", "little_to_spare",
+                                  "crowded", "cancelled"])
+def test_loops_that_sleep(press, case):
+    assert report_of(press, SLEEPS, case)["loops"]
+
+
+@pytest.mark.parametrize("case", ["set_after_each_expiry", "read_by_many_threads", "forked_within_a_read",
+                                  "handler_within_a_read", "stopped_within_a_read", "put_off_within_a_read",
+                                  "slow"])
+def test_timers(press, case):
+    assert report_of(press, TIMERS, case)["loops"]
+
+
+@pytest.mark.parametrize("case", ["stalls", "overruns"])
+def test_the_report_has_the_ticks_that_a_loop_has_lost(press, case):
+    [loop] = report_of(press, SLEEPS, case)["loops"]
+    assert loop["late"] >= 100
+
+
+@pytest.mark.parametrize("others_us", [[1200], [2000], [1000, 2000], [300, 700, 3000]], ids=str)
+def test_a_loop_with_several_sleeps_begins_its_period_on_the_tick(press, others_us):
+    for start_ms in (0, 2):
+        report_of(press, SLEEPS, "several_sleeps", start_ms, *others_us, period="4ms")
+
+
+def test_a_slow_loop_beside_a_fast_one_keeps_its_tick_through_a_marker(press):
+    process = start_locked(press, SLEEPS, "slow_beside_fast")
+    press.daemon.send_signal(signal.SIGSTOP)
+    press.on_host("mark", "press")
+    time.sleep(0.3)
+    press.daemon.send_signal(signal.SIGCONT)
+    press.in_guest("press", "wait")
+    process.stdin.close()
+    assert process.wait(60) == 0
+
+
+def test_a_module_may_wait_for_a_thread_as_it_is_loaded(press):
+    report_of(press, SLEEPS, "loads", PREFIX / "tests/waiting-driver.so")
+
+
+def test_the_preloaded_library_brings_no_runtime_of_the_compiler(press):
+    mapped = run(*under_run(press, "--period", "1ms", "cat", "/proc/self/maps")).stdout
+    assert "libcotime-run.so" in mapped and "libstdc++" not in mapped and "libgcc_s" not in mapped
+
+
+def test_a_program_with_address_sanitizer_starts(press, tmp_path):
+    run("cc", "-fsanitize=address", "-xc", "-", "-o", tmp_path / "checked", input="int main() { return 7; }")
+    run("setarch", "-R", *under_run(press, "--period", "1ms", tmp_path / "checked"), expect=7, timeout=60)
+
+
+@pytest.mark.parametrize("wrapper", [[], ["unshare", "--user", "--map-root-user", "--pid", "--kill-child"]],
+                         ids=["child", "other process ids"])
+def test_a_read_that_blocks_is_ended_by_the_signal_long_before_its_tick(press, wrapper):
+    process = start_locked(press, "--on-untrusted", "USR1", "--", *wrapper, TIMERS, "blocked_until_signalled")
+    press.on_host("mark", "press")
+    assert process.wait(60) == 0
+
+
+def test_a_child_that_starts_with_no_clock_is_told_and_joins_the_schedule_later(press, tmp_path):
+    script = f'cd {tmp_path}; touch waits; until [ -e go ]; do sleep 0.01; done 2>&-; exec "$@"'
+    controller = Controller(press, ["--period", "1ms", "--on-untrusted", "USR1"], [f"sleep:{MS}"],
+                            ["sh", "-c", script, "sh"])
+    wait_for((tmp_path / "waits").exists, 60, "start")
+    press.kill(press.agents["press"])
+    press.clock("press").unlink()
+    (tmp_path / "go").touch()
+    wait_for(lambda: controller.signals, 20, "signal")
+    press.start_agent("press")
+    ticks_in_phase(controller)
+    controller.finish()
+
+
+BLOCKED_IN_MAIN = """
+import ctypes, signal, threading, time
+def loop():
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGUSR1])
+    now = time.monotonic_ns()
+    for deadline in range(now - 10**8, now + 2 * 10**8, 10**8):
+        result = ctypes.CDLL(None).clock_nanosleep(1, 1, (ctypes.c_long * 2)(*divmod(deadline, 10**9)), None)
+    print(result)
+
+signal.signal(signal.SIGUSR1, lambda *_: None)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+threading.Thread(target=loop).start()
+"""
+
+
+def test_the_signal_ends_the_sleep_of_a_thread_that_takes_it_for_the_main_one(press):
+    told = run(*under_run(press, "--period", "100ms", "--max-error", "0", "--on-untrusted", "USR1",
+                          sys.executable, "-c", BLOCKED_IN_MAIN), timeout=60)
+    assert told.stdout == f"{errno.EINTR}\n"

@@ -1,0 +1,129 @@
+// timer_cases CASE: programs with periodic timerfds. See plain.h.
+#include <poll.h>
+
+#include <thread>
+#include <utility>
+
+#include "beneath.h"
+#include "plain.h"
+
+namespace plain {
+namespace {
+
+constexpr Nanos kPeriod = 20ms;
+
+int timer = -1;
+Nanos next_expiry;
+
+bool is_ready(Nanos patience = 30s) {
+  pollfd bell{timer, POLLIN, 0};
+  return ::poll(&bell, 1, static_cast<int>(patience / 1ms)) == 1;
+}
+
+void take_expiries(int reads) {
+  for (int read = 0; read < reads && is_ready(); ++read) next_expiry += expiries(timer) * kPeriod;
+  require(now() >= next_expiry - kPeriod, "an expiry came early");
+}
+
+// Leaves it on the schedule, and ready.
+void start_timer() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+  set_timer(timer, next_expiry = now() + kPeriod, kPeriod, TFD_TIMER_ABSTIME);
+  take_expiries(3);
+  require(is_ready(), "no expiry");
+}
+
+void set_after_each_expiry() {
+  start_timer();
+  const Nanos before = lead();
+  for (int round = 0; round < 20; ++round) {
+    set_timer(timer, time_with_phase(kPeriod, kPeriod / 2) - now() + kPeriod, kPeriod);
+    require(is_ready() && expiries(timer) > 0, "no expiry");
+  }
+  require(lead() - before < 2 * kPeriod, "the clock runs fast");
+}
+
+// A thread that serves another timer too takes turns with threads that serve none.
+void read_by_many_threads() {
+  start_timer();
+  const int other = std::exchange(timer, ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK));
+  set_timer(timer, next_expiry = time_with_phase(kPeriod, kPeriod / 2), kPeriod, TFD_TIMER_ABSTIME);
+  take_expiries(2);
+  std::array soonest{Nanos::max(), Nanos::max()};
+  const auto read = [&](int kind) {
+    take_expiries(1);
+    soonest[kind] = std::min(soonest[kind], truth() - next_expiry);
+  };
+  for (int round = 0; round < 20; ++round) {
+    expiries(other);
+    read(0);
+    expiries(other);
+    std::thread(read, 1).join();
+  }
+  require(abs(soonest[0] - soonest[1]) < kPeriod / 4, "a timer's tick depends on the thread that reads it");
+}
+
+void forked_within_a_read() {
+  start_timer();
+  beneath::after_setting = [] { std::thread(in_child, [] { set_timer(timer, 1ms, 0ms); }).join(); };
+  expiries(timer);
+}
+
+void stop() { set_timer(timer, 0s, 0s); }
+
+void handler_within_a_read() {
+  start_timer();
+  handle(SIGUSR1, [](int) { stop(); });
+  beneath::after_setting = [] { static_cast<void>(std::raise(SIGUSR1)); };
+  require(expiries(timer) == 0 && !is_ready(3 * kPeriod), "a timer fired after its stop");
+}
+
+void stopped_within_a_read() {
+  start_timer();
+  beneath::after_reading = stop;
+  require(expiries(timer) == 0 && !is_ready(3 * kPeriod), "a timer fired after its stop");
+}
+
+void put_off_within_a_read() {
+  start_timer();
+  beneath::after_reading = [] { set_timer(timer, 1h, kPeriod); };
+  require(expiries(timer) == 0 && !is_ready(3 * kPeriod), "a timer fired an hour early");
+  itimerspec setting{};
+  require(::timerfd_gettime(timer, &setting) == 0 && setting.it_value.tv_sec / 100 == 35, "the hour is lost");
+}
+
+void slow() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+  const Nanos first = now() + 100ms;
+  set_timer(timer, first, 3s, TFD_TIMER_ABSTIME);
+  require(is_ready() && expiries(timer) > 0 && is_ready(), "no expiry");
+  require(now() > first + 3s - 1ms || expiries(timer) == 0, "a read that may not block waited for a tick");
+}
+
+// The test takes the clock's trust after the line.
+void blocked_until_signalled() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  handle(SIGUSR1, [](int) {});
+  set_timer(timer, 1ms, 1h);
+  while (expiries(timer) == 0) continue;
+  std::thread([] {
+    std::this_thread::sleep_for(200ms);
+    ::dprintf(STDOUT_FILENO, "locked\n");
+  }).detach();
+  require(expiries(timer) == 0 && errno == EINTR, "the read was not interrupted");
+}
+
+}  // namespace
+}  // namespace plain
+
+int main(int /*argc*/, char** argv) {
+  using namespace plain;
+  return run_case(argv, {{"set_after_each_expiry", set_after_each_expiry},
+                         {"read_by_many_threads", read_by_many_threads},
+                         {"forked_within_a_read", forked_within_a_read},
+                         {"handler_within_a_read", handler_within_a_read},
+                         {"stopped_within_a_read", stopped_within_a_read},
+                         {"put_off_within_a_read", put_off_within_a_read},
+                         {"slow", slow},
+                         {"blocked_until_signalled", blocked_until_signalled}});
+}
