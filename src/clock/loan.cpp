@@ -14,18 +14,30 @@ namespace cotime::clock {
 
 using platform::Descriptor;
 
+// About what the shortest sleep takes, with the kernel's usual slack.
+constexpr Nanos kTurn = std::chrono::microseconds{80};
+
 Loan borrow(const char* socket, Nanos patience) noexcept {
   auto address = platform::SocketAddress::of(socket);
   const Descriptor far{address ? -1 : ::open(socket, O_PATH | O_CLOEXEC)};
   if (far.get() >= 0) address = platform::SocketAddress::of(platform::path_of_descriptor(far.get()).data());
   const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
   if (agent.get() < 0) return {errno};
-  if (!address || ::connect(agent.get(), address->get(), address->size()) != 0) return {ECONNREFUSED};
-  pollfd answer{.fd = agent.get(), .events = POLLIN};
-  const timespec timeout = to_timespec(patience);
+  if (!address) return {ECONNREFUSED};
   // A signal is put off, so that a runtime's own cannot cut the wait short.
   sigset_t all;
   ::sigfillset(&all);
+  // The agent is there, but its queue is full. A connect() that blocks would lose each place to those that do
+  // not.
+  for (const Nanos half = patience / 2; ::connect(agent.get(), address->get(), address->size()) != 0;) {
+    if (errno != EAGAIN) return {ECONNREFUSED};
+    if (patience <= half) return {ETIMEDOUT};
+    const timespec pause = to_timespec(kTurn / 4);
+    ::ppoll(nullptr, 0, &pause, &all);
+    patience -= kTurn;
+  }
+  pollfd answer{.fd = agent.get(), .events = POLLIN};
+  const timespec timeout = to_timespec(patience);
   LoanMessage message;
   if (::ppoll(&answer, 1, &timeout, &all) != 1) return {ETIMEDOUT};
   if (::recvmsg(agent.get(), &message.header, MSG_CMSG_CLOEXEC) != 1) return {};

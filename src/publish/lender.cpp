@@ -20,6 +20,9 @@ using platform::Descriptor;
 constexpr std::ptrdiff_t kMostForAProcess = 8;
 constexpr std::ptrdiff_t kMostForAUser = 64;
 
+// All users share the kernel's queue, so even a full one must be served within the wait of a read.
+constexpr int kQueue = 64;
+
 bool has_received(const platform::Caller& borrower) {
   int unread = 0;
   return ::ioctl(borrower.socket.get(), SIOCOUTQ, &unread) != 0 || unread == 0;
@@ -46,8 +49,8 @@ void lend(std::span<const Descriptor> files, const Descriptor& client) {
 Lender::Lender(const LentFiles& files, Members members, const std::filesystem::path& socket)
     : files_(files),
       members_(members),
-      listener_(socket, 0666, SOMAXCONN, [this](const platform::Listener& listener) {
-        if (auto caller = listener.accept()) serve(std::move(*caller));
+      listener_(socket, 0666, kQueue, [this](const platform::Listener& listener) {
+        take_a_turn(listener);
         return std::nullopt;
       }) {
   // A descriptor counts against this limit until it is received, along with those of the user's other agents.
@@ -57,14 +60,24 @@ Lender::Lender(const LentFiles& files, Members members, const std::filesystem::p
   }
 }
 
-void Lender::serve(platform::Caller caller) {
+void Lender::take_a_turn(const platform::Listener& listener) {
   std::erase_if(waiting_, has_received);
-  const auto with_same = [&](auto ucred::* field) {
-    return std::ranges::count(waiting_, caller.peer.*field,
-                              [field](const auto& other) { return other.peer.*field; });
+  for (int served = 0; served < kQueue; ++served) {
+    std::optional<platform::Caller> caller = listener.accept();
+    if (!caller) return;
+    serve(std::move(*caller));
+  }
+}
+
+void Lender::serve(platform::Caller caller) {
+  const auto has_left = [&](std::ptrdiff_t most, auto ucred::* field) {
+    const auto alike = [&](const auto& other) { return other.peer.*field == caller.peer.*field; };
+    return std::ranges::count_if(waiting_, alike) >= most && std::erase_if(waiting_, [&](const auto& other) {
+                                                               return alike(other) && has_received(other);
+                                                             }) == 0;
   };
-  if (with_same(&ucred::uid) >= kMostForAUser ||
-      (caller.peer.pid != 0 && with_same(&ucred::pid) >= kMostForAProcess))
+  if ((caller.peer.pid != 0 && has_left(kMostForAProcess, &ucred::pid)) ||
+      has_left(kMostForAUser, &ucred::uid))
     return;
   lend(std::span(files_).first(members_.include_peer_of(caller.socket) ? kCeiling + 1 : kCeiling),
        caller.socket);

@@ -20,6 +20,7 @@ class Lender {
   [[nodiscard]] bool lost() const { return !listener_.in_place(); }
 
  private:
+  void take_a_turn(const platform::Listener& listener);
   void serve(platform::Caller caller);
 
   const LentFiles& files_;
