@@ -35,12 +35,16 @@ int map_file(Part& part, Access access, const Descriptor& file, const struct sta
   return !device && ::madvise(&part, sizeof part, populate) != 0 && errno == EFAULT ? ENOSPC : 0;
 }
 
-int check_boot(const BootId& boot, const Descriptor& file, Access access, const Files* earlier) {
-  if (earlier != nullptr) return boot == earlier->notes.header.boot ? 0 : ESTALE;
-  // A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
+// A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
+bool is_in_memory(const Descriptor& file) {
   struct statfs facts{};
-  if (access == Access::kRead && ::fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC) return 0;
-  return boot == this_boot() ? 0 : ESTALE;
+  return ::fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
+}
+
+int check_boot(const BootId& boot, const Descriptor& file, const Files* earlier) {
+  // A filter that came after the opening may not allow the question.
+  if (earlier != nullptr) return earlier->notes.in_memory || boot == earlier->notes.header.boot ? 0 : ESTALE;
+  return is_in_memory(file) || boot == this_boot() ? 0 : ESTALE;
 }
 
 int map_counter(Files::Notes& notes) {
@@ -50,6 +54,7 @@ int map_counter(Files::Notes& notes) {
   const Descriptor file = open_file(header.counter.data(), Access::kRead);
   struct stat facts{};
   if (file.get() < 0 || ::fstat(file.get(), &facts) != 0) return errno;
+  if (platform::file_number(facts) != header.counter_file) return ESTALE;
   const auto size = static_cast<std::size_t>(facts.st_size);
   const void* const start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.get(), 0);
   if (start == MAP_FAILED) return errno;
@@ -124,6 +129,14 @@ BootId this_boot() noexcept {
   return ::read(file.get(), boot.data(), boot.size()) > 0 ? boot : BootId{};
 }
 
+BootId boot_of_clock(const char* page) noexcept {
+  const Descriptor file = open_file(page, Access::kRead);
+  PageHeader header;
+  const bool says = is_in_memory(file) && ::pread(file.get(), &header, sizeof header, 0) == sizeof header &&
+                    header.magic == PageHeader::kMagic && header.inode == platform::facts_of(file).st_ino;
+  return says ? header.boot : this_boot();
+}
+
 void Unmap::operator()(Files* files) const noexcept {
   platform::stop_guarding(files);
   if (const auto file = files->notes.counter_file; !file.empty()) {
@@ -142,12 +155,13 @@ int Files::map(const char* path, Access access, const Files* earlier, MappedFile
     if (::pread(file.get(), &header, sizeof header, 0) != sizeof header || header.magic != PageHeader::kMagic)
       return EINVAL;
     if (header.version != PageHeader::kVersion) return EPROTO;
-    if (const int failure = check_boot(header.boot, file, access, earlier)) return failure;
+    if (const int failure = check_boot(header.boot, file, earlier)) return failure;
     result.reset(reserve(earlier));
     if (!result) return errno;
     if (const int failure = map_file(result->page, access, file, facts)) return failure;
     if (header.inode != facts.st_ino) return ESTALE;  // A copy, which is older than what readers have seen.
     result->notes.page_file = facts;
+    result->notes.in_memory = earlier != nullptr ? earlier->notes.in_memory : is_in_memory(file);
   }
   Notes& notes = result->notes;
   header.counter.back() = '\0';

@@ -9,6 +9,7 @@
 
 #include "clock/handle.h"
 #include "clock/look.h"
+#include "clock/record.h"
 #include "platform/file_facts.h"
 #include "platform/mapping.h"
 #include "records/claim.h"
@@ -18,6 +19,8 @@ namespace cotime::clock {
 
 // Zeros if it cannot be read.
 [[nodiscard]] BootId this_boot() noexcept;
+// The same, as the clock at `page` names it. A container may get another id at each start.
+[[nodiscard]] BootId boot_of_clock(const char* page) noexcept;
 
 struct Files;
 struct Unmap {
@@ -38,7 +41,9 @@ struct Files {
     struct stat ceiling_file{};
     struct stat region_file{};  // Zeros if its path did not lead to it.
     bool region_is_device = false;
+    bool in_memory = false;          // The page's folder does not outlast a boot.
     const Files* earlier = nullptr;  // Of the same handle.
+    Record settled;                  // On their page.
   };
 
   // Maps the page at `path`, and its counter. Returns 0 or an errno, as cotime_open() does. With `earlier`

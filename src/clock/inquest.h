@@ -75,6 +75,11 @@ class Inquest {
   // It must hear every change, in order.
   [[nodiscard]] Finding hear(const Case& change);
 
+  // No later finding takes back a generation before this one.
+  [[nodiscard]] std::uint64_t first_in_doubt() const {
+    return open_ && !question_.inherited ? question_.since : unconfirmed_;
+  }
+
   // What the next page should ask, if the one with these `terms` were lost.
   [[nodiscard]] std::optional<Question> bequest(const Terms& terms, std::uint64_t scale) const;
   // For that next page. It takes back no stamp and gives no bound.

@@ -109,10 +109,11 @@ RawTime Writer::next_switch() const {
   return entry_.terms.is_set() ? std::max(checked_at_, entry_.terms.from) : checked_at_;
 }
 
-bool Writer::publish(const ClockModel& model) {
+bool Writer::publish(const ClockModel& model, RawTime deadline) {
   faults_->at(Point::kPublishBegin);
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    if (!look_again() || seen_.verdict.disruption != Disruption::kNone) return false;
+    if (!look_again() || seen_.verdict.disruption != Disruption::kNone || seen_.view.counter >= deadline)
+      return false;
     faults_->looked(platform::Look::kBeforeFlip);
     const auto offer = continued(entry_, seen_.view, seen_.verdict, model, kLead * (1 << attempt));
     if (!offer) return false;

@@ -31,8 +31,9 @@ class Writer {
   // Where that one may begin: at the last check()'s counter, or where current() takes over if that is later.
   [[nodiscard]] RawTime next_switch() const;
 
-  // continued() says what becomes of the model. False if it was dropped, as when a disruption has come.
-  bool publish(const ClockModel& model);
+  // continued() says what becomes of the model. False if it was dropped, as when a disruption has come, or
+  // the counter has reached `deadline`.
+  bool publish(const ClockModel& model, RawTime deadline = RawTime::max());
 
   // The last stretch that was found wrong, once.
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }

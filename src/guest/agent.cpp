@@ -61,7 +61,8 @@ clock::Sources sources_of(const Options& options, const Link& link, bool follows
           options.members,
           std::bind_front(handover_date, options.regions),
           options.regions.empty(),
-          follows_an_agent};
+          follows_an_agent,
+          options.name};
 }
 
 // The first report that is `wanted`, if one comes in time. An agent that is `ending` makes no more, and its

@@ -16,6 +16,7 @@ struct Note {
   std::uint64_t boot = 0;
   sync::FailureRecord failures;
 
+  [[nodiscard]] bool is_empty() const { return failures.all == sync::Failures{} && !failures.floors_failed; }
   friend bool operator==(const Note&, const Note&) = default;
 };
 
@@ -31,7 +32,7 @@ std::filesystem::path note_of(const Options& options) {
 
 // The calibration store makes the folder.
 void write_note(const std::filesystem::path& file, const Note& note) {
-  if (note.failures.all == sync::Failures{} && !note.failures.floors_failed) {
+  if (note.is_empty()) {
     regions::remove_entry(file);
   } else {
     const auto bytes = transport::Snapshot<Note>::of(note);
@@ -73,6 +74,7 @@ class FailureNote final : public Service {
   void tick() override {
     keep_in_region();
     if (!heard_) hear_disk();
+    if (heard_ && latest_ && !latest_->is_empty()) check_disk();
     if (heard_ && latest_)
       on_disk_.keep(*latest_, [file = file_, note = *latest_] { write_note(file, note); });
   }
@@ -98,6 +100,13 @@ class FailureNote final : public Service {
     latest_.reset();
   }
 
+  // A folder that is lost gets `last-page` back, and would then pass for one that never had a note.
+  void check_disk() {
+    if (reading_.valid() && !platform::is_ready(reading_)) return;
+    if (reading_.valid() && reading_.get().absent) on_disk_.stored.reset();
+    reading_ = ask_disk(file_, context_.boot);
+  }
+
   const ServiceContext& context_;
   std::filesystem::path file_;
   std::future<Answer> reading_;
@@ -112,16 +121,16 @@ std::unique_ptr<Service> start_failure_note(const ServiceContext& context) {
   return std::make_unique<FailureNote>(context);
 }
 
-sync::FailureRecord noted_failures(const Options& options, transport::GuestRegion& region,
-                                   std::uint64_t boot) {
+sync::FailureRecord noted_failures(const Options& options, transport::GuestRegion& region, std::uint64_t boot,
+                                   bool may_be_lost) {
   if (const auto note = note_in(region).read(); note && note->boot == boot) return note->failures;
   auto asked = ask_disk(note_of(options), boot);
   if (!platform::is_ready(asked, std::chrono::milliseconds{500})) return {};
   const Answer answer = asked.get();
+  if (answer.failures) return *answer.failures;
   // Only a failure is ever noted, and this one would cost the most.
   constexpr sync::Failures kInDoubt{.line_refuted = true};
-  return answer.damaged ? sync::FailureRecord{kInDoubt, kInDoubt}
-                        : answer.failures.value_or(sync::FailureRecord{});
+  return answer.damaged || may_be_lost ? sync::FailureRecord{kInDoubt, kInDoubt} : sync::FailureRecord{};
 }
 
 }  // namespace cotime::guest

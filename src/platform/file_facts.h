@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <cstdint>
 #include <filesystem>
@@ -26,6 +27,14 @@ namespace cotime::platform {
   struct stat facts{};
   ::fstat(file.get(), &facts);
   return facts;
+}
+
+// Whether that entry is in a folder such as /tmp, and is neither root's, this user's nor the folder owner's.
+[[nodiscard]] inline bool is_a_strangers(const std::filesystem::path& entry) {
+  struct stat facts{};
+  if (::lstat(entry.c_str(), &facts) != 0 || facts.st_uid == 0 || facts.st_uid == ::geteuid()) return false;
+  const struct stat folder = facts_of(entry.parent_path() / ".");
+  return (folder.st_mode & (S_IWGRP | S_IWOTH)) != 0 && facts.st_uid != folder.st_uid;
 }
 
 // Those that we use, without asking the file system's server, which may hang. The rest is as for fstatat().

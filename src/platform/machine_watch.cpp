@@ -4,6 +4,7 @@
 
 #include "base/kernel_clocks.h"
 #include "platform/cpu_history.h"
+#include "platform/file_facts.h"
 #include "platform/held_folder.h"
 #include "platform/mapping.h"
 
@@ -30,7 +31,11 @@ void withdraw(const std::filesystem::path& notice) try {
 
 }  // namespace
 
-void announce_suspend(const std::filesystem::path& notice) { create_whole(notice, {}, 0, 0644); }
+void announce_suspend(const std::filesystem::path& notice) {
+  if (is_a_strangers(notice)) std::filesystem::remove(notice);
+  if (!create_whole(notice, {}, 0, 0644) && is_a_strangers(notice))
+    throw std::system_error(EEXIST, std::generic_category(), "cannot create " + notice.string());
+}
 
 MachineWatch::MachineWatch(std::filesystem::path suspend_notice, Cpus cpus)
     : suspend_notice_(std::move(suspend_notice)),
@@ -55,7 +60,8 @@ MachineNews MachineWatch::look(bool notice_may_have_come) {
 
   MachineNews news{.sources = source_files_.read(),
                    .suspending = (notice_may_have_come || last_.suspending) &&
-                                 std::filesystem::exists(suspend_notice_, ignored)};
+                                 std::filesystem::exists(suspend_notice_, ignored) &&
+                                 !is_a_strangers(suspend_notice_)};
   // A read that fails is no news.
   if (news.sources.current.empty() || news.sources.available.empty()) news.sources = last_.sources;
   news.source_changed = news.sources.current != last_.sources.current;

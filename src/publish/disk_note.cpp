@@ -11,6 +11,7 @@
 
 #include "platform/file_facts.h"
 #include "platform/held_folder.h"
+#include "transport/identity.h"
 
 namespace cotime::clock {
 namespace {
@@ -34,8 +35,9 @@ std::vector<std::uint64_t> numbers_in(const fs::path& file) try {
   return {};
 }
 
-bool names(const fs::path& file, std::uint64_t number) {
-  return std::ranges::count(numbers_in(file), number) > 0;
+bool names(const fs::path& file, std::uint64_t number, std::uint64_t signature) {
+  return std::ranges::any_of(numbers_in(file),
+                             [=](auto each) { return each == number || each == number + signature; });
 }
 
 // If two agents add at once and one is lost, its next look adds it again.
@@ -59,14 +61,16 @@ std::uint64_t cached_imprint(const fs::path& path) {
 
 }  // namespace
 
-DiskNote::DiskNote(const fs::path& folder, const std::string& name)
-    : file_(folder.empty() ? folder : folder / name) {}
+DiskNote::DiskNote(const fs::path& folder, const std::string& guest)
+    : file_(folder.empty() ? folder : folder / "last-page"),
+      signature_(guest.empty() ? 0 : transport::identity_of(guest)) {}
 
 DiskNote::~DiskNote() { copy_.is_busy(overdue_ - steady_clock::now()); }
 
 std::optional<bool> DiskNote::lists(std::uint64_t number) const {
   if (file_.empty()) return false;
-  auto answer = platform::run_detached([file = file_, number] { return names(file, number); });
+  auto answer = platform::run_detached(
+      [file = file_, number, signature = signature_] { return names(file, number, signature); });
   if (!platform::is_ready(answer, kDiskPatience)) return std::nullopt;
   return answer.get();
 }
@@ -81,7 +85,7 @@ void DiskNote::keep(std::uint64_t number) {
   imprints_ = {imprints_[1], imprint};
   overdue_ = steady_clock::now() + kDiskPatience;
   copy_.stored.reset();
-  copy_.keep(number, [file = file_, number] { add(file, number); });
+  copy_.keep(number, [file = file_, line = number + signature_] { add(file, line); });
 }
 
 }  // namespace cotime::clock

@@ -1,4 +1,4 @@
-// A note in the state folder that lists the numbers last given to it, which name boots. It speaks
+// The note `last-page` in the state folder, which lists the boots in which a guest's clock was set. It speaks
 // when every other trace of them is lost. No call here waits long for a disk that hangs.
 #pragma once
 
@@ -16,7 +16,7 @@ namespace cotime::clock {
 class DiskNote {
  public:
   // With an empty `folder` there is no note.
-  DiskNote(const std::filesystem::path& folder, const std::string& name);
+  DiskNote(const std::filesystem::path& folder, const std::string& guest);
   DiskNote(const DiskNote&) = delete;
   DiskNote& operator=(const DiskNote&) = delete;
   ~DiskNote();
@@ -30,6 +30,7 @@ class DiskNote {
 
  private:
   std::filesystem::path file_;
+  std::uint64_t signature_;  // Added to each number. A line without one speaks for every guest.
   platform::DiskCopy<std::uint64_t> copy_;
   std::chrono::steady_clock::time_point overdue_;  // For the last attempt.
   std::array<std::uint64_t, 2> imprints_{};        // Before the last two attempts.

@@ -24,7 +24,7 @@ void OldPages::recall() {
   std::error_code unlistable;
   for (const auto& entry : std::filesystem::directory_iterator(page_.parent_path(), unlistable)) {
     const std::string name = entry.path().filename();
-    if (!name.starts_with(prefix_)) continue;
+    if (!name.starts_with(prefix_) || platform::is_a_strangers(entry)) continue;
     const Descriptor file{::open(folder.plain_file(entry).c_str(), O_PATH | O_CLOEXEC)};
     if (file.get() >= 0 && name == prefix_ + std::to_string(facts_of(file).st_ino)) watch(file);
     files_.try_emplace(name);
@@ -32,6 +32,7 @@ void OldPages::recall() {
 }
 
 bool OldPages::watch_page() try {
+  if (platform::is_a_strangers(page_)) return false;
   const auto file =
       Descriptor::open(HeldFolder{page_.parent_path()}.plain_file(page_), O_RDONLY | O_NONBLOCK);
   PageHeader header;  // The earlier layout starts alike.

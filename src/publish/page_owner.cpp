@@ -62,9 +62,30 @@ std::uint64_t name_of_boot(const BootId& kernels, const fs::path& page, const fs
   return transport::identity_of(boot);
 }
 
+// The way to any file that the agent believes. Empty for a stranger's.
+fs::path own_file(HeldFolder& folder, const fs::path& file) {
+  return platform::is_a_strangers(folder.entry(file)) ? fs::path{} : folder.plain_file(file);
+}
+
+// No rename can put a file in the place of a folder or a mount.
+void require_replaceable(const fs::path& path) {
+  struct statx facts{};
+  ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &facts);
+  const bool mounted = (facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  if (mounted || S_ISDIR(facts.stx_mode))
+    throw std::system_error(mounted ? EBUSY : EISDIR, std::generic_category(),
+                            "cannot replace " + path.string());
+}
+
+// A file that is only deleted is still sound for those who have it.
+bool is_replaced(const fs::path& path, std::uint64_t number) {
+  const std::uint64_t named = path.empty() ? 0 : file_number(facts_of(path));
+  return named != 0 && named != number;
+}
+
 // Closed if it cannot be.
 Descriptor open_in(HeldFolder& folder, const fs::path& file) {
-  return Descriptor{::open(folder.plain_file(file).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC)};
+  return Descriptor{::open(own_file(folder, file).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC)};
 }
 
 std::uint64_t number_of(const Descriptor& file) { return file.get() < 0 ? 0 : file_number(facts_of(file)); }
@@ -79,11 +100,13 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
     : path_(fs::absolute(page)),
       sources_(std::move(sources)),
       lock_(lock_page(path_)),
-      header_{.boot = this_boot(),
+      header_{.boot = boot_of_clock(platform::is_a_strangers(path_)
+                                        ? ""
+                                        : HeldFolder{path_.parent_path()}.plain_file(path_).c_str()),
               .counter_file = file_number(facts_of(sources_.counter)),
               .counter = text_of(sources_.counter)},
       boot_(name_of_boot(header_.boot, path_, sources_.counter)),
-      boots_(sources_.state, "last-page") {
+      boots_(sources_.state, sources_.name) {
   if (!sources_.vmclock.empty()) {
     const platform::Mapping vmclock(sources_.vmclock, Access::kRead, sizeof(records::VmclockPage));
     if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
@@ -113,7 +136,7 @@ PageOwner::Found PageOwner::find() {
   open_markers();
   Found found;
   HeldFolder folder{path_.parent_path()};
-  const int failure = Files::map(folder.plain_file(path_).c_str(), Access::kWrite, nullptr, found.files);
+  const int failure = Files::map(own_file(folder, path_).c_str(), Access::kWrite, nullptr, found.files);
   // A page that is cut short while it is being mapped gives ENOSPC. A full file system fails the draft too.
   if (failure != ENOENT && failure != ESTALE && failure != EINVAL && failure != ENOSPC && failure != EPROTO)
     check(failure, path_);
@@ -147,7 +170,7 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   std::optional<Reach> reach = end_earlier_page(open_in(folder, path_), header_);
   took_over_ = took_over_ || reach;
   for (const char* const suffix : kEarlierCopySuffixes) {
-    if (!reach) reach = reach_of_earlier_copy(open_in(folder, next_to(path_, suffix)), label());
+    if (!reach) reach = reach_of_earlier_copy(open_in(folder, next_to(path_, suffix)), label(header_));
   }
   const fs::path path = next_to(path_, kCeilingSuffix);
   Descriptor file = open_in(folder, path);
@@ -167,21 +190,23 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
 }
 
 std::uint64_t PageOwner::token() const {
-  return platform::imprint_of(facts_of(next_to(path_, kTokenSuffix)));
+  const fs::path file = next_to(path_, kTokenSuffix);
+  return platform::is_a_strangers(file) ? 0 : platform::imprint_of(facts_of(file));
 }
 
 std::uint64_t PageOwner::keep_token(bool wanted) const try {
   const HeldFolder folder{path_.parent_path()};
   const fs::path file = folder.entry(next_to(path_, kTokenSuffix));
-  if (!wanted) return ::unlink(file.c_str()), 0;
+  if (!wanted || platform::is_a_strangers(file)) ::unlink(file.c_str());
+  if (!wanted) return 0;
   const Descriptor made{::open(file.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
   return token();
 } catch (const std::runtime_error&) {
   return 0;  // The folder is gone, and mend() will make it again.
 }
 
-bool PageOwner::recalls_a_time(const Files& files) const {
-  return files.claim().boot == boot_ || boots_.lists(boot_).value_or(true);
+std::optional<bool> PageOwner::recalls_a_time(const Files& files) const {
+  return files.claim().boot == boot_ ? true : boots_.lists(boot_);
 }
 
 void PageOwner::open_markers() {
@@ -205,6 +230,9 @@ void PageOwner::open_ceiling(const fs::path& path) {
 
 MappedFiles PageOwner::draft() {
   check_place();
+  // The old files are ended before the new ones get their names.
+  require_replaceable(path_);
+  require_replaceable(next_to(path_, kCeilingSuffix));
   open_markers();
   HeldFolder folder{path_.parent_path()};
   const fs::path page = fs::path{path_} += kDraftSuffix;
@@ -219,6 +247,7 @@ MappedFiles PageOwner::draft() {
   const struct stat region = facts_of(opened_[kRegion]);
   header_.claim = random_word() | 1U;
   header_.ceiling_file = number_of(opened_[kCeiling]);
+  header_.counter_file = file_number(facts_of(sources_.counter));
   header_.vmclock_file = number_of(opened_[kVmclock]);
   header_.region_file = file_number(region);
   header_.region_device = region.st_dev;
@@ -274,7 +303,9 @@ bool PageOwner::has(const Files& files) const {
   const struct stat ceiling = facts_of(next_to(path_, drafted ? kDraftCeilingSuffix : kCeilingSuffix));
   return is_same_file(page, files.notes.page_file) && page.st_size == sizeof(Page) &&
          files.page.header == files.notes.header && is_same_file(ceiling, files.notes.ceiling_file) &&
-         ceiling.st_size == sizeof(CeilingFile) && Cover{files.ceiling_file.word}.present();
+         ceiling.st_size == sizeof(CeilingFile) && Cover{files.ceiling_file.word}.present() &&
+         !is_replaced(sources_.counter, files.notes.header.counter_file) &&
+         !is_replaced(sources_.vmclock, files.notes.header.vmclock_file);
 }
 
 void PageOwner::claim(const Files& files, bool is_set) {

@@ -25,6 +25,7 @@ struct Sources {
   std::function<records::Dated(const records::HostStatus&)> reference;
   bool in_vm = false;
   bool follows_an_agent = false;  // An earlier one has left its page or its lock.
+  std::string name;               // Of a guest that is a process. Those may share a state folder.
 };
 
 // The agent's parts of the two files.
@@ -75,8 +76,9 @@ class PageOwner {
   [[nodiscard]] std::uint64_t token() const;
   [[nodiscard]] std::uint64_t keep_token(bool wanted) const;
 
-  // Whether the region or the state folder says that the clock has been set in this boot.
-  [[nodiscard]] bool recalls_a_time(const Files& files) const;
+  // Whether the region or the state folder says that the clock has been set in this boot. Empty if only the
+  // folder could, and is silent.
+  [[nodiscard]] std::optional<bool> recalls_a_time(const Files& files) const;
 
   // A blank page and ceiling, for the same counter as the last that were found or made.
   [[nodiscard]] MappedFiles draft();
@@ -86,7 +88,8 @@ class PageOwner {
 
   // True if `region` is another file than theirs. The next draft is then for it.
   [[nodiscard]] bool moves_to(const Files& files, const std::filesystem::path& region);
-  // False if the page or the ceiling is no longer whole at its path.
+  // False if the page or the ceiling is no longer whole at its path, or the counter file or vmclock is
+  // another.
   [[nodiscard]] bool has(const Files& files) const;
 
   // Writes the page's claim into its region, unless it is there. A VM's region is new after each restore.
@@ -97,7 +100,7 @@ class PageOwner {
 
   [[nodiscard]] std::uint64_t boot() const { return boot_; }
   // Names the counter too.
-  [[nodiscard]] std::uint64_t label() const { return boot_ + header_.counter_file; }
+  [[nodiscard]] std::uint64_t label(const PageHeader& page) const { return boot_ + page.counter_file; }
   [[nodiscard]] const Sources& sources() const { return sources_; }
 
  private:

@@ -68,14 +68,17 @@ void Publisher::replace(PageOwner::Found& found) {
   adopt(note);
   if (reach && reach->consented) earlier_consent_ = reach->epoch;
   const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
-  had_time_ = reach || found.is_trace || destroyed || owner_.recalls_a_time(*next);
+  const bool traced = reach || found.is_trace || destroyed;
+  const std::optional<bool> recalled = owner_.recalls_a_time(*next);
+  had_time_ = traced || recalled.value_or(true);
+  has_lost_its_notes_ = traced && recalled == false;
   // Nothing tells a process that has lost its whole folder from a new container, which has no old handles.
   const Sources& sources = owner_.sources();
   if (!is_watched && had_time_ &&
       (sources.follows_an_agent || (sources.in_vm && next->claim().boot == boot())))
     old_pages_.watch({});
   // Only the handles are left of the clock that a consent was given for.
-  if (!reach && owner_.token() != 0 && owner_.recalls_a_time(*next))
+  if (!reach && owner_.token() != 0 && recalled.value_or(true))
     note_.consent = {.clock = true, .handles = true};
   start_over(std::move(next), reach);
 }
@@ -98,7 +101,7 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const auto bequest = Bequest::in(*next).read();
   // An old copy of the region fits no ceiling. With no ceiling, the host's consent is used by starting
   // afresh.
-  const bool counts = bequest && bequest->label == owner_.label() && bequest->epoch != 0 &&
+  const bool counts = bequest && bequest->label == owner_.label(next->notes.header) && bequest->epoch != 0 &&
                       (reach ? note_.generation - bequest->generation <= 1
                              : next->host_status().consented_timescale.load() == 0);
   if (counts) {
@@ -132,6 +135,28 @@ void Publisher::lift_to_reference(Remains& remains, const Files& next) const {
   remains.view.counter = next.notes.shared.counter.now();  // From an earlier one, the clock would run ahead.
 }
 
+// That is a jump, but one that no reader has met. So it gets a marker.
+void Publisher::change_counter(Remains& remains, const Files& next) {
+  remains.view.markers.signal = files_->host_status().change_marker(remains.view.markers.signal);
+  remains.view.counter = next.notes.shared.counter.now();
+  remains.ceiling.word |= Cover::kHeld;
+}
+
+// Readers that have had no word look for the region by themselves, and take the next publication as proof
+// that markers still reach it. Gives the counter's value until which that can be said.
+RawTime Publisher::vouch_for_region() {
+  const RawTime now = files_->notes.shared.counter.now();
+  if (const RawTime silent = writer_->entry().terms.published_at + kSilence; now < silent - kSilence / 2)
+    return silent;
+  struct stat named{};
+  const bool gone = ::stat(files_->page.region.c_str(), &named) != 0
+                        ? errno == ENOENT || errno == ENOTDIR
+                        : !platform::is_same_file(named, files_->notes.region_file);
+  if (!gone || files_->notes.region_is_device) return now + kSilence;
+  calls_for_mending_ = true;
+  return RawTime::min();
+}
+
 bool Publisher::mend(const std::filesystem::path& region) {
   const bool moves = owner_.moves_to(*files_, region);
   std::unique_lock mending(mending_);
@@ -151,11 +176,15 @@ bool Publisher::mend(const std::filesystem::path& region) {
   if (lost) {
     MappedFiles next = owner_.draft();
     mending.lock();
-    const bool claimed = files_->claim().page == files_->notes.header.claim;
+    const PageHeader& old = files_->notes.header;
+    // A marker may have gone to another vmclock, as to another region.
+    const bool claimed =
+        files_->claim().page == old.claim && next->notes.header.vmclock_file == old.vmclock_file;
     next->page.agent_area = files_->page.agent_area;
     Remains remains = writer_->end();
     if (owner_.installed(*files_)) leave_behind(true);
     note_.token = 0;  // It may have gone with them.
+    if (next->notes.header.counter_file != old.counter_file) change_counter(remains, *next);
     // Readers of a region that has only been replaced still see its markers.
     if (!stranded_ && !claimed) remains.view.markers.signal = {0};
     if (!claimed) lift_to_reference(remains, *next);
@@ -212,9 +241,9 @@ void Publisher::keep_note() {
   if (!entry.terms.markers.signal.present()) return;  // The device may be unplugged.
   const std::uint64_t scale = files_->notes.header.tick_scale;
   const ClockModel& model = entry.terms.next.model;
-  Bequest::in(*files_).write({owner_.label(), note_.generation, scale, entry.terms.markers,
-                              writer_->ceiling(), model.target, model.slew, note_.epoch, note_.timescale,
-                              entry.inquest.bequest(entry.terms, scale)});
+  Bequest::in(*files_).write({owner_.label(files_->notes.header), note_.generation, scale,
+                              entry.terms.markers, writer_->ceiling(), model.target, model.slew, note_.epoch,
+                              note_.timescale, entry.inquest.bequest(entry.terms, scale)});
 }
 
 bool Publisher::permit(Consent consent) {
@@ -261,7 +290,7 @@ void Publisher::publish(ClockModel model) {
   if (!staying || !caught_up_ || stranded_) return;
   // Nobody can tell any more what the lost files' readers have seen in the timescale's own epoch.
   if (had_time_ && note_.epoch == 0) model.epoch = drawn_epoch(model.epoch, files_->notes.header.claim);
-  writer_->publish(model);
+  writer_->publish(model, model.bound.initial == kUnbounded ? RawTime::max() : vouch_for_region());
   const Entry& entry = writer_->entry();
   if (epoch_of(entry) != note_.epoch && note_.epoch != 0) {
     note_ = {.consent{.heard = note_.consent.heard}, .token = note_.token};

@@ -58,6 +58,8 @@ class Publisher {
   // Whether the clock had been set before this agent began, and the model that was then left, if any was.
   [[nodiscard]] bool had_earlier_page() const { return had_time_; }
   [[nodiscard]] const ClockModel& inherited() const { return inherited_; }
+  // True if there was such a clock, yet neither the region nor the state folder knows of it.
+  [[nodiscard]] bool has_lost_its_notes() const { return has_lost_its_notes_; }
 
   // True once after each new page that goes on from another.
   [[nodiscard]] bool take_handover() { return handed_over_.exchange(false); }
@@ -80,6 +82,8 @@ class Publisher {
   bool leave_behind(bool ceiling_is_theirs);
   void start_over(MappedFiles next, std::optional<Reach> reach);
   void lift_to_reference(Remains& remains, const Files& next) const;
+  void change_counter(Remains& remains, const Files& next);
+  [[nodiscard]] RawTime vouch_for_region();
   void succeed(MappedFiles next, const Remains& remains, bool region_kept);
   void begin(MappedFiles next, const Entry& first);
   void adopt(const EpochNote& note);
@@ -92,6 +96,7 @@ class Publisher {
   std::atomic<bool> has_stragglers_{false};
   std::atomic<bool> handed_over_{false};
   bool had_time_ = false;
+  bool has_lost_its_notes_ = false;
   ClockModel inherited_;
   std::uint64_t earlier_consent_ = 0;
 

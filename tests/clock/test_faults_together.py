@@ -4,6 +4,7 @@ import ctypes
 import functools
 import mmap
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -375,7 +376,7 @@ def test_two_markers_on_a_new_host_whose_daemon_is_down_leave_the_clock_near_it(
     assert guest.now().time_ns - reference() < SECOND / 2
 
 
-@pytest.mark.parametrize("lost", ["region", "page", "both"])
+@pytest.mark.parametrize("lost", ["region", "page", "both", "state too", "state before"])
 def test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost(plant, lost):
     plant.start_daemon()
     guest = Guest(plant, "press", "--oscillator", "shared")
@@ -386,7 +387,15 @@ def test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost(plant, lo
     guest.kill_agent()
     guest.start_agent("SYNCED")
     assert guest.status()["oscillator"] == "refuted"
+    note = plant.folder / "press/press.failed-assumptions"
+    if lost == "state before":
+        wait_for(note.exists, 20, "note")
+        time.sleep(2)  # The new agent writes it once more.
+        note.unlink()
+        wait_for(note.exists, 20, "new note")
     guest.kill_agent()
+    if lost == "state too":
+        shutil.rmtree(note.parent)
     if lost != "page":
         guest.region.unlink()
     if lost != "region":

@@ -1,0 +1,200 @@
+// A file counts for what it is and whose it is, and not for the name that it has.
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "clock/confinement.h"
+#include "clock/loan.h"
+#include "clock/rig.h"
+#include "platform/machine_watch.h"
+#include "platform/socket_address.h"
+
+namespace cotime::clock {
+namespace {
+
+struct Identity : testing::Test {
+  Identity() {
+    rig.set();
+    rig.advance(4ms);
+  }
+
+  // Renames a copy of `file` over it, and maps that.
+  [[nodiscard]] platform::Mapping replaced(const fs::path& file) const {
+    fs::copy_file(file, rig.folder / "copy");
+    fs::rename(rig.folder / "copy", file);
+    return {file, platform::Access::kWrite};
+  }
+
+  // Two rounds with a reference that is at `truth`, on a counter file that is not the rig's.
+  void recover_on(platform::CounterHeader& counter, HostTime truth) const {
+    for (int round = 0; round < 2; ++round, truth += 30ms, counter.offset_ns += 30'000'000) {
+      static_cast<void>(rig.writer->check());
+      const RawTime from = rig.writer->next_switch();
+      const ClockModel& current = rig.writer->current();
+      const HostTime time = time_at(current, from);
+      rig.writer->publish({{from, truth, ppm(0)},
+                           {from, time, times(time < truth ? 2 : 0.5)},
+                           {100ns},
+                           Status::kSynced,
+                           current.epoch});
+    }
+  }
+
+  Rig rig;
+  Handle clock = rig.open();
+};
+
+TEST_F(Identity, AReplacedCounterFileIsReadOnlyWithAModelThatWasMadeForIt) {
+  HostTime truth = rig.truth();
+  for (const Nanos jump : {Nanos{1h}, Nanos{-5s}}) {
+    const cotime_reading before = now(clock);
+    const platform::Mapping file = replaced(rig.sources.counter);
+    auto& counter = file.as<platform::CounterHeader>();
+    counter.offset_ns += jump.count();
+    EXPECT_EQ(open_result(rig.page), -ESTALE);
+    ASSERT_TRUE(rig.writer->mend(rig.sources.region));
+    for (const cotime_reading& each : {now(clock), now(rig.open())}) {
+      EXPECT_TRUE(distrusted(each));
+      EXPECT_EQ(each.time_ns, ns(top_of(host_time(before.time_ns))));
+    }
+    recover_on(counter, truth);
+    truth += 60ms;
+    EXPECT_FALSE(rig.writer->take_retracted());
+    EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+    EXPECT_EQ(now(clock).time_ns, ns(truth));
+  }
+}
+
+TEST_F(Identity, AReplacedVmclockIsFollowed) {
+  const platform::Mapping file = replaced(rig.sources.vmclock);
+  ASSERT_TRUE(rig.mend());
+  now(clock);
+  rig.advance(1ms);
+  EXPECT_TRUE(distrusted(now(clock))) << "a marker may have been missed";
+  rig.resync();
+  rig.advance(10ms);
+  ASSERT_EQ(now(clock).status, COTIME_SYNCED);
+  ++file.as<records::VmclockPage>().disruption_marker;
+  EXPECT_TRUE(distrusted(now(clock)));
+}
+
+TEST_F(Identity, FilesThatCannotBeReplacedAreNotEnded) {
+  rig.writer.reset();
+  for (const char* const suffix : {"", kCeilingSuffix}) {
+    const int status = in_child([&]() -> int {
+      if (!get_own_mounts()) return kCannotIsolate;
+      rig.start_agent();
+      if (::mount(rig.folder.write("empty", "").c_str(), beside(rig.page, suffix).c_str(), nullptr, MS_BIND,
+                  nullptr) != 0)
+        return kCannotIsolate;
+      try {
+        rig.mend();
+        return COTIME_UNSYNCED;
+      } catch (const std::system_error&) {
+        return now(clock).status;
+      }
+    });
+    if (status == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+    EXPECT_EQ(status, COTIME_SYNCED);
+  }
+}
+
+TEST_F(Identity, APageInMemoryOutlastsANewBootIdOfItsAgent) {
+  rig.writer.reset();
+  rig.page = rig.folder / "run/clock";
+  fs::create_directory(rig.page.parent_path());
+  const int result = in_child([&] {
+    const auto start_with = [&](char id) {
+      const fs::path file = rig.folder.write({id}, std::string(36, id) + '\n');
+      return ::mount(file.c_str(), "/proc/sys/kernel/random/boot_id", nullptr, MS_BIND, nullptr) == 0 &&
+             (rig.start_agent(), true);
+    };
+    if (!cover(rig.page.parent_path(), "") || !start_with('a')) return kCannotIsolate;
+    rig.set();
+    const Handle handle = rig.open();
+    if (!start_with('b') || now(rig.open()).status != COTIME_SYNCED) return 1;
+    fs::remove(rig.page);
+    if (!start_with('c')) return 2;
+    rig.set(rig.truth() + 1s, Rig::kEpoch + 1);
+    rig.advance(600ms);
+    return now(handle).epoch == Rig::kEpoch + 1 ? 0 : 3;
+  });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+  EXPECT_EQ(result, 0);
+}
+
+TEST_F(Identity, AnotherGuestsLineInASharedStateFolderIsNoTrace) {
+  const auto finds_a_trace = [&](const char* name) {
+    rig.writer.reset();
+    rig.page = rig.folder / "run/clock";
+    fs::remove_all(rig.page.parent_path());
+    rig.replace_region();
+    rig.sources.name = name;
+    rig.start_agent();
+    rig.set();
+    return now(rig.open()).epoch != Rig::kEpoch;
+  };
+  EXPECT_FALSE(finds_a_trace("press"));
+  EXPECT_FALSE(finds_a_trace("lathe"));
+  EXPECT_TRUE(finds_a_trace("press"));
+}
+
+TEST_F(Identity, AStrangersFilesInAnOpenFolderAreNotBelieved) {
+  if (::geteuid() != 0) GTEST_SKIP() << "it takes root to give a file away";
+  const auto plant = [&](const fs::path& file) { ASSERT_EQ(::chown(file.c_str(), 60'003, 60'003), 0); };
+  fs::permissions(rig.folder.path(), fs::perms::all | fs::perms::sticky_bit);
+  const fs::path notice = rig.folder.write("clock.suspending", "");
+  plant(notice);
+  platform::MachineWatch watch(notice, platform::MachineWatch::Cpus::kIgnored);
+  EXPECT_FALSE(watch.look(true).suspending);
+  platform::announce_suspend(notice);
+  EXPECT_TRUE(watch.look(true).suspending);
+
+  rig.writer.reset();
+  const fs::path ceiling = beside(rig.page, kCeilingSuffix);
+  platform::Mapping(ceiling, platform::Access::kWrite).as<Ceiling>() += std::uint64_t{1} << 40U;
+  plant(ceiling);
+  plant(rig.page);
+  rig.start_agent();
+  EXPECT_LE(now(rig.open()).time_ns, ns(rig.truth() + 1ms));
+
+  rig.writer.reset();
+  fs::remove(rig.page);
+  fs::remove(ceiling);
+  rig.replace_region();
+  plant(rig.folder.write("clock.consent", ""));
+  rig.start_agent();
+  EXPECT_FALSE(rig.writer->note().consent.stands());
+}
+
+// The listeners of a process share a thread, so one that waits in its turn keeps the lender's queue full.
+TEST_F(Identity, ABorrowerWaitsForAPlaceInAShortQueue) {
+  std::promise<void> entered;
+  std::promise<void> may_go_on;
+  const platform::Listener obstacle(rig.folder / "obstacle", 0600, 1,
+                                    [&](const platform::Listener& listener) {
+                                      if (listener.accept()) {
+                                        entered.set_value();
+                                        may_go_on.get_future().wait();
+                                      }
+                                      return std::nullopt;
+                                    });
+  const auto knock = [](const fs::path& socket) {
+    const auto address = platform::SocketAddress::of(socket.native());
+    const platform::Descriptor caller{::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0)};
+    return address && ::connect(caller.get(), address->get(), address->size()) == 0;
+  };
+  ASSERT_TRUE(knock(rig.folder / "obstacle"));
+  entered.get_future().wait();
+  const fs::path lender = beside(rig.page, kLenderSuffix);
+  int ahead = 0;
+  while (knock(lender)) ++ahead;
+  EXPECT_LT(ahead, 100) << "a read waits only 2 ms";
+  auto loan = std::async(std::launch::async, [&] { return borrow(lender.c_str(), 60s); });
+  EXPECT_EQ(loan.wait_for(50ms), std::future_status::timeout);
+  may_go_on.set_value();
+  EXPECT_GE(loan.get().files[kCeiling].get(), 0);
+}
+
+}  // namespace
+}  // namespace cotime::clock
