@@ -52,7 +52,7 @@ struct Outcome {
   bool alone = false;  // It cannot know what others have read, or is ahead of them.
 };
 
-// `last` is the thread's last time. With `halts`, the handle stands until the next generation.
+// `last` is the thread's last time. With `halts`, the handle stands.
 Outcome outcome_of(const Look& seen, Mark mark, HostTime last, bool member, bool halts) {
   const Terms& terms = seen.terms;
   const Verdict& verdict = seen.verdict;
@@ -150,12 +150,13 @@ bool HandleState::note_shared(Last& last, HostTime time) {
 
 // `seen` is from before the look. False if another thread has counted since. The time may step as a handle
 // leaves a private epoch, so that counts too.
-bool HandleState::count(Count seen, std::uint32_t agents, bool disrupted, bool alone,
+bool HandleState::count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                         std::uint32_t& reported) {
   Count next{seen.extra & ~Count::kAlone, seen.reported};
   if (next != seen && !alone) next = {next.extra + 1, next.reported + 1};
-  next.reported = std::max(next.reported, agents + next.extra + (disrupted ? 1 : 0));
-  if (!disrupted) next.extra = (next.reported - agents) & ~Count::kAlone;
+  if (disrupted) ++agents;  // It will count all that it has yet to see as one.
+  next.reported = std::max({next.reported, agents + next.extra, least});
+  next.extra = (next.reported - agents) & ~Count::kAlone;
   if (alone) next.extra |= Count::kAlone;
   reported = next.reported;
   return next == seen || swap_if(count_, seen, next);
@@ -166,8 +167,9 @@ bool HandleState::count(Count seen, std::uint32_t agents, bool disrupted, bool a
 void HandleState::read_carefully(const Shared& shared, Careful& result, bool doubts) {
   std::atomic<HostTime>& last = this_threads_last();
   const Terms& terms = result.seen.terms;
-  for (;;) {
+  for (std::uint32_t least = 0;;) {
     const HostTime earlier = load(last);
+    std::uint64_t met = load(met_);
     const Count counted = load(count_);
     const Mark before = mark();
     look(shared, result.seen);
@@ -181,10 +183,22 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     }
 
     const Mark in_force = before.generation < terms.consented ? Mark{} : before;
-    const Outcome outcome = outcome_of(result.seen, in_force, earlier, shared.member, result.lost || doubts);
+    Outcome outcome = outcome_of(result.seen, in_force, earlier, shared.member, result.lost);
+    if (doubts) store(doubted_, terms.generation);
+    if (terms.is_set() && load(doubted_) == terms.generation) {
+      outcome.reading = {outcome.reading.time, kUnbounded, Status::kHoldover};
+      outcome.disrupted = outcome.alone = true;
+    }
     if (outcome.mark != before && !swap_mark(before, outcome.mark)) continue;
+    // The first thread to meet a marker sees that it counts, even if the agent has yet to count the last.
+    if (const Markers& markers = result.seen.view.markers;
+        result.seen.verdict.disruption == Disruption::kMarker) {
+      const std::uint64_t both = ~(markers.signal.marker() + markers.vmclock);
+      if (both != met && swap_if(met_, met, both)) least = counted.reported + 1;
+    }
     std::uint32_t disruptions = counted.reported + 1;  // The loss counts for good on the next files.
-    if (!result.lost && !count(counted, terms.disruptions, outcome.disrupted, outcome.alone, disruptions))
+    if (!result.lost &&
+        !count(counted, terms.disruptions, least, outcome.disrupted, outcome.alone, disruptions))
       continue;
     const auto [time, error, status] = outcome.reading;
     note(last, earlier, time);

@@ -95,7 +95,7 @@ class HandleState {
   [[nodiscard]] bool raise(Ceiling& ceiling, const std::atomic<bool>& lost, bool member, Cover seen,
                            Mark wanted);
   [[nodiscard]] static bool note_shared(Last& last, HostTime time);
-  [[nodiscard]] bool count(Count seen, std::uint32_t agents, bool disrupted, bool alone,
+  [[nodiscard]] bool count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                            std::uint32_t& reported);
   [[nodiscard]] std::uint64_t private_epoch(std::uint64_t spell) const;
 
@@ -105,7 +105,9 @@ class HandleState {
   alignas(64) std::atomic<std::uint64_t> cover_{0};
   std::atomic<std::uint64_t> generation_{0};
   std::atomic<Count> count_{};
-  std::atomic<bool> lost_{false};  // For good, even if the files come to look whole again.
+  std::atomic<std::uint64_t> met_{0};      // Names the last markers that it saw before the agent did.
+  std::atomic<std::uint64_t> doubted_{0};  // A generation in which it runs on alone, with no bound.
+  std::atomic<bool> lost_{false};          // For good, even if the files come to look whole again.
   std::uint64_t name_ = draw_name();
   std::array<Last, std::size_t{1} << kThreadBits> lasts_{};
 

@@ -6,28 +6,9 @@
 namespace cotime::clock {
 namespace {
 
-// The generations whose bounds stand.
-struct Record {
-  std::uint64_t first = 0;
-  std::uint64_t end = 0;
-  Retractions retractions;
-};
-
-Record record_of(const Files& files, const Terms& terms) {
-  Record record{terms.lineage, terms.generation + 1};
-  // An entry that has taken its place knows no less.
-  for (std::uint64_t generation = terms.generation;;) {
-    if (files.page.slot(generation)
-            .read(generation, offsetof(Publication, entry.retractions), record.retractions))
-      return record;
-    const std::uint64_t head = load(files.page.head);
-    if (head <= generation || (head & Page::kEnded) != 0) return {};
-    generation = head;
-  }
-}
-
-// Lost files vouch for no stamp, since an agent may have taken its bound back on others. But an agent ends
-// the page or claims the region before it goes on, so a page that has lost only its ceiling misses nothing.
+// Lost files vouch for no young stamp, since an agent may have taken its bound back on others. But an agent
+// ends the page or claims the region before it goes on, so a page that has lost only its ceiling misses
+// nothing.
 bool lacks_only_its_ceiling(const Files& files, const Terms& terms) {
   return !Cover{load(files.ceiling_file.word)}.present() && files.page.intact() &&
          (load(files.page.head) & Page::kEnded) == 0 && files.claim().page == files.notes.header.claim &&
@@ -100,7 +81,7 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
       const Files& current = files();
       read_carefully(result);
       const bool vouches = !result.lost || lacks_only_its_ceiling(current, result.seen.terms);
-      const Record record = vouches ? record_of(current, result.seen.terms) : Record{};
+      const Record record = vouches ? record_on(current.page, result.seen.terms) : settled_on(current.page);
       if (&files() == &current) return record;
     }
   };
@@ -108,8 +89,11 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
   convert_stamps(stamps, readings, [&](std::uint64_t generation) {
     if (generation >= sound_since && generation <= given.generation) return true;
     if (!record) record = platform::unless_unmendable(fetch, [] { return Record{}; });
-    return generation >= record->first && generation < record->end &&
-           !record->retractions.include(generation);
+    if (record->upholds(generation)) return true;
+    for (const Files* each = &files(); each != nullptr; each = each->notes.earlier) {
+      if (each->notes.settled.upholds(generation)) return true;
+    }
+    return false;
   });
 }
 

@@ -21,13 +21,10 @@ constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
 // An agent that was too busy to lend its files may soon answer, so the first attempts come quickly.
 constexpr Nanos kFirstRetry = std::chrono::microseconds{100};
 
-// Attaches what is still missing. `may_be_member` if only a read-only mount keeps this process from the
-// ceiling.
-int attach(Files& files, const char* ceiling, std::span<const platform::Descriptor> lent,
-           bool& may_be_member) {
+// Attaches what is still missing.
+int attach(Files& files, const char* ceiling, std::span<const platform::Descriptor> lent) {
   const Shared& shared = files.notes.shared;
   int failure = shared.member ? 0 : files.attach_ceiling(ceiling, Access::kWrite, lent);
-  may_be_member = failure == EROFS;
   if (failure == EACCES || failure == EPERM || failure == EROFS)
     failure = files.attach_ceiling(ceiling, Access::kRead);
   if (failure != 0 || shared.status != nullptr) return failure;
@@ -99,24 +96,28 @@ Tracker::~Tracker() {
 int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noexcept {
   if (const int failure = Files::map(path_.c_str(), Access::kRead, earlier, result))
     return failure == ENODEV ? EINVAL : failure;
-  bool may_be_member = false;
-  int failure = attach(*result, ceiling_.c_str(), {}, may_be_member);
-  if (failure == 0 && !may_be_member) return 0;
+  int failure = attach(*result, ceiling_.c_str(), {});
+  // Whatever keeps this process from writing the ceiling, it is the agent who knows the members.
+  if (failure == 0 && result->notes.shared.member) return 0;
+  // An observer loses nothing if it follows with no answer.
+  const int unanswered = failure == 0 && earlier != nullptr && !earlier->notes.shared.member ? 0 : EBUSY;
   // A filter may kill for a socket. Only the opening may find that out, unless it had rights that are gone.
   if (earlier == nullptr || socket_permit_.covers_this_thread() ||
       (failure == EACCES && SocketPermit::is_as_started())) {
     const Loan loan = borrow(lender_.c_str(), patience);
     if (earlier == nullptr) socket_permit_.note_survival();
     if (loan.failure == EMFILE) return EMFILE;
-    if (loan.failure == ETIMEDOUT) return EBUSY;
+    if (loan.failure == ETIMEDOUT) return unanswered;
     if (loan.failure == 0) {
-      failure = attach(*result, ceiling_.c_str(), loan.files, may_be_member);
+      failure = attach(*result, ceiling_.c_str(), loan.files);
       const bool refused = std::ranges::all_of(loan.files, [](const auto& file) { return file.get() < 0; });
-      if (refused || (failure != 0 && failure != EAGAIN)) return EBUSY;
+      if (refused || (failure != 0 && failure != EAGAIN)) return unanswered;
     }
   } else if (failure != 0 && result->notes.ceiling_file.st_ino != 0 && result->share_markers(*earlier)) {
     return 0;
   }
+  // The region is closed to most users, so what they lack is the agent.
+  if (failure == EACCES && result->notes.ceiling_file.st_ino != 0) return ENODEV;
   return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ? ENODEV : failure;
 }
 
@@ -139,23 +140,26 @@ Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& r
     return Advice::kRenew;
   }
   if (!due || !silent || !is_unattended(read)) return Advice::kKeep;
-  if (read.reading.status != COTIME_SYNCED) return following(false);
+  if (read.reading.status != COTIME_SYNCED && follow(from, false)) return Advice::kFollowed;
+  if (read.reading.error_ns == COTIME_UNBOUNDED) return Advice::kKeep;
 
-  // A SYNCED handle asks only four times a second, for as long as its files have their names.
+  // A handle with a bound asks only four times a second, for as long as its files have their names.
   if (!has_passed(kSilence / 2, named_at_.load(), view.counter)) return Advice::kKeep;
   if (has_lost_its_name(from)) return follow(from, false) ? Advice::kFollowed : Advice::kDoubt;
   // The look may take milliseconds, and a wait must not be on time by a reading from before it.
   named_at_.store(from.notes.shared.counter.now());
-  return Advice::kRenew;
+  return read.reading.status == COTIME_SYNCED ? Advice::kRenew : Advice::kKeep;
 }
 
 // Whether the daemon has been silent too.
 bool Tracker::is_unattended(const HandleState::Careful& read) {
   const Terms& terms = read.seen.terms;
   const View& view = read.seen.view;
-  // A SYNCED clock can tell how old the daemon's last word is, even if this handle has only now seen it.
-  if (read.reading.status == COTIME_SYNCED && view.host.timescale == terms.next.timescale &&
-      ns(view.host.time) != 0 && view.host.time <= host_time(read.reading.time_ns) - kSilence)
+  // A clock with a bound can tell how old the daemon's last word is, even if this handle has only now seen
+  // it.
+  if (read.reading.error_ns < Cover::kFarthest && view.host.timescale == terms.next.timescale &&
+      ns(view.host.time) != 0 &&
+      view.host.time <= host_time(read.reading.time_ns - read.reading.error_ns) - kSilence)
     return true;
   if (host_seen_.exchange(view.host.time) != view.host.time) host_since_.store(view.counter);
   const RawTime since = view.host.time == terms.host_seen ? terms.published_at : host_since_.load();
@@ -216,6 +220,7 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
   if (first.ended || (!first.terms.is_set() && from.handle.has_had_a_time())) return false;
   next->handle.take_over(from.handle, first.terms);
   next->notes.earlier = &from;
+  next->notes.settled = settled_on(from.page);
   if (const Files* expected = &from; files_.compare_exchange_strong(expected, next.get())) {
     pause_.store({});
     from.release(*next.release());  // `files_` owns it.

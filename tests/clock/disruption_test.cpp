@@ -306,16 +306,19 @@ TEST_F(Disrupted, BetweenTheAgentsCheckAndItsPublishing) {
   }
 }
 
-TEST_F(Disrupted, MarkersWithNoBoundBetweenThemCountOnceAndAnyOtherCountsToo) {
-  for (int marker = 0; marker < 3; ++marker) {
-    rig.mark();
-    EXPECT_EQ(now(clock).disruptions, 1);
+TEST_F(Disrupted, EachMarkerThatAHandleMeetsCountsOnceThoughTheAgentCountsThemAsOne) {
+  for (std::uint32_t marker = 1; marker <= 3; ++marker) {
+    marker == 2 ? rig.mark_by_vmclock() : rig.mark();
+    EXPECT_EQ(now(clock).disruptions, marker);
+    EXPECT_EQ(now(clock).disruptions, marker);
   }
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   rig.steer();
-  EXPECT_EQ(now(clock).disruptions, 1);
+  EXPECT_EQ(now(clock).disruptions, 3);
+  rig.host_status().raise_alarm();
+  EXPECT_EQ(now(clock).disruptions, 4);
   rig.mark();
-  EXPECT_EQ(now(clock).disruptions, 2);
+  EXPECT_EQ(now(clock).disruptions, 5);
 }
 
 // A signal handler stands in for another thread, which meets the marker while this one is held up in a read.

@@ -1,4 +1,4 @@
-// Opens a clock as a program would that may not write its ceiling, whoever runs the test.
+// Opens a clock as a program would that may neither write its ceiling nor borrow it, whoever runs the test.
 #pragma once
 
 #include <linux/capability.h>
@@ -20,11 +20,14 @@ inline Handle open_as_observer(const Rig& rig) {
   const fs::path ceiling = beside(rig.page, kCeilingSuffix);
   const fs::perms mode = fs::status(ceiling).permissions();
   fs::permissions(ceiling, fs::perms::owner_read);
+  const fs::path lender = beside(rig.page, kLenderSuffix);
+  ::chmod(lender.c_str(), 0);
   ::syscall(SYS_capset, &header, fewer.data());
   cotime_clock* clock = nullptr;
   const int failure = cotime_open(rig.page.c_str(), &clock);
   ::syscall(SYS_capset, &header, usual.data());
   fs::permissions(ceiling, mode);
+  ::chmod(lender.c_str(), 0666);
   if (failure != 0) throw std::system_error(-failure, std::generic_category());
   return {clock, cotime_close};
 }

@@ -695,7 +695,7 @@ TEST_F(Order, AFolderThatIsDeletedWholeIsLostAndNotHidden) {
 }
 
 TEST_F(Order, ThatIsADisruptionThatEndsIfTheAgentWasOnlyHeldUp) {
-  fs::remove(rig.sources.region);
+  fs::rename(rig.sources.region, rig.folder / "away");
   rig.advance(600ms);
   for (const cotime_reading& each : {now(clock), now(clock)}) {
     EXPECT_TRUE(distrusted(each));
@@ -703,8 +703,53 @@ TEST_F(Order, ThatIsADisruptionThatEndsIfTheAgentWasOnlyHeldUp) {
     EXPECT_TRUE(is_private(each.epoch));
   }
   rig.resync();
+  EXPECT_TRUE(distrusted(now(clock))) << "the agent must find the region gone before it publishes";
+  EXPECT_TRUE(rig.writer->take_call_for_mending());
+  fs::rename(rig.folder / "away", rig.sources.region);
+  rig.resync();
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
   EXPECT_EQ(now(clock).epoch, before.epoch);
+}
+
+TEST_F(Order, AnAgentThatIsHeldUpWithinAPublicationDoesNotEndIt) {
+  rig.hook.action = [&](platform::Point point) {
+    if (point != platform::Point::kPublishWritten) return;
+    fs::remove(rig.sources.region);
+    rig.advance(600ms);
+    EXPECT_TRUE(distrusted(now(clock)));
+  };
+  rig.resync();
+  EXPECT_TRUE(distrusted(now(clock)));
+}
+
+TEST_F(Order, AHandleThatFindsItsRegionGoneRunsOnWithNoBoundInAnyStatus) {
+  const Handle late = open_as_observer(rig);
+  rig.writer.reset();
+  fs::remove(rig.sources.region);
+  rig.advance(600ms);
+  ASSERT_TRUE(distrusted(now(clock)));
+  rig.advance(5s);
+  for (const cotime_reading& each : {now(clock), now(late)}) {
+    EXPECT_TRUE(distrusted(each));
+    EXPECT_EQ(each.time_ns, ns(rig.truth()));
+  }
+}
+
+TEST_F(Order, NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate) {
+  rig.advance(100ms);
+  const cotime_reading observed = now(open_as_observer(rig));
+  ASSERT_EQ(observed.status, COTIME_SYNCED);
+  rig.mark_by_vmclock();
+  ASSERT_TRUE(distrusted(now(clock)));
+  known_bug("member-reads-below-an-observer", now(clock).time_ns >= observed.time_ns);
+}
+
+TEST_F(Order, NoMemberCanSetTheOthersClockAhead) {
+  const platform::Mapping file(beside(rig.page, kCeilingSuffix), platform::Access::kWrite);
+  file.as<Ceiling>() += std::uint64_t{1} << 40U;
+  const cotime_reading reading = now(clock);
+  ASSERT_LE(std::abs(reading.time_ns - ns(rig.truth())), reading.error_ns);
+  known_bug("member-can-move-the-clock", reading.time_ns <= ns(rig.truth() + 1s));
 }
 
 TEST_F(Order, StampsAreInOrderAcrossAJumpThatNobodyMarks) {

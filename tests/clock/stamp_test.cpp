@@ -205,6 +205,24 @@ TEST_F(Stamps, AreFoundWrongByAnAlarmOnlyIfItCameAfterwards) {
   EXPECT_TRUE(convicts([&] { host.serve(++rig.timescale, CLOCK_TAI); }));
 }
 
+TEST_F(Stamps, ThatAnExchangeHasConfirmedOutlastPagesThatAreLostWithNoAgent) {
+  publish(rig.counter());
+  const cotime_stamp refuted = stamp();
+  publish(rig.counter(), 1);
+  const cotime_stamp confirmed = stamp();
+  publish(rig.counter(), 1);
+  const cotime_stamp young = stamp();
+  publish(rig.counter(), 1);
+  for (int loss = 0; loss < 2; ++loss) {
+    rig.writer.reset();
+    std::filesystem::remove(rig.page);
+    rig.start_agent();
+    EXPECT_EQ(converted(clock, confirmed).status, COTIME_SYNCED);
+    EXPECT_TRUE(distrusted(converted(clock, refuted)));
+    EXPECT_TRUE(distrusted(converted(clock, young)));
+  }
+}
+
 TEST_F(Stamps, AreNotShieldedByExchangesThatWereTooSlowToConfirmThem) {
   publish(rig.counter());
   const cotime_stamp confirmed = stamp();

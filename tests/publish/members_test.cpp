@@ -111,5 +111,22 @@ TEST_F(Membership, AnObserverGetsNothingThatItCouldWrite) {
   EXPECT_EQ(writable, 0);
 }
 
+// As under Landlock or AppArmor, which refuse the opening and leave the mount writable.
+TEST_F(Membership, IsLentWhateverKeepsAMemberFromTheCeiling) {
+  fs::permissions(beside(rig.page, kCeilingSuffix), fs::perms::group_write, fs::perm_options::remove);
+  EXPECT_EQ(kind_in(kAdmitted), kMember);
+  EXPECT_EQ(kind_in(kOther), kObserver);
+}
+
+TEST_F(Membership, AUserWhoLacksOnlyTheAgentIsToldSo) {
+  fs::permissions(rig.sources.region, fs::perms::owner_all);
+  const auto result = [&] {
+    return in_child([&] { return become(kUser, kOther) ? -open_result(rig.page) : 1; });
+  };
+  EXPECT_EQ(result(), 0);
+  rig.writer.reset();
+  EXPECT_EQ(result(), ENODEV);
+}
+
 }  // namespace
 }  // namespace cotime::clock
