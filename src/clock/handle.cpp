@@ -88,6 +88,11 @@ Outcome outcome_of(const Look& seen, Mark mark, HostTime last, bool member, bool
   return {reading, mark, false, disrupted, !member && terms.leg_at(seen.view.counter).adrift};
 }
 
+// As under a void region, the clock runs on. But nobody else need have found that.
+Outcome doubted(const Outcome& outcome) {
+  return {{outcome.reading.time, kUnbounded, Status::kHoldover}, outcome.mark, outcome.stands, true, true};
+}
+
 // It may fall, as after a consent, unless another thread has been here since it was `seen`.
 void note(std::atomic<HostTime>& last, HostTime seen, HostTime time) {
   while (!swap_if(last, seen, time) && seen < time) {
@@ -162,6 +167,18 @@ bool HandleState::count(Count seen, std::uint32_t agents, std::uint32_t least, b
   return next == seen || swap_if(count_, seen, next);
 }
 
+bool HandleState::is_in_doubt(const Terms& terms, bool from_now) {
+  if (from_now) store(doubted_, terms.generation);
+  return terms.is_set() && load(doubted_) == terms.generation;
+}
+
+// That thread sees that a marker counts, even if the agent has yet to count the last. `met` is from before
+// the look.
+bool HandleState::is_first_to_meet(const Look& seen, std::uint64_t met) {
+  const std::uint64_t markers = ~(seen.view.markers.signal.marker() + seen.view.markers.vmclock);
+  return seen.verdict.disruption == Disruption::kMarker && markers != met && swap_if(met_, met, markers);
+}
+
 // Whatever raised the mark, the count or the thread's last time did so before the look, so by an earlier
 // counter.
 void HandleState::read_carefully(const Shared& shared, Careful& result, bool doubts) {
@@ -169,7 +186,7 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
   const Terms& terms = result.seen.terms;
   for (std::uint32_t least = 0;;) {
     const HostTime earlier = load(last);
-    std::uint64_t met = load(met_);
+    const std::uint64_t met = load(met_);
     const Count counted = load(count_);
     const Mark before = mark();
     look(shared, result.seen);
@@ -184,18 +201,9 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
 
     const Mark in_force = before.generation < terms.consented ? Mark{} : before;
     Outcome outcome = outcome_of(result.seen, in_force, earlier, shared.member, result.lost);
-    if (doubts) store(doubted_, terms.generation);
-    if (terms.is_set() && load(doubted_) == terms.generation) {
-      outcome.reading = {outcome.reading.time, kUnbounded, Status::kHoldover};
-      outcome.disrupted = outcome.alone = true;
-    }
+    if (is_in_doubt(terms, doubts)) outcome = doubted(outcome);
     if (outcome.mark != before && !swap_mark(before, outcome.mark)) continue;
-    // The first thread to meet a marker sees that it counts, even if the agent has yet to count the last.
-    if (const Markers& markers = result.seen.view.markers;
-        result.seen.verdict.disruption == Disruption::kMarker) {
-      const std::uint64_t both = ~(markers.signal.marker() + markers.vmclock);
-      if (both != met && swap_if(met_, met, both)) least = counted.reported + 1;
-    }
+    if (is_first_to_meet(result.seen, met)) least = counted.reported + 1;
     std::uint32_t disruptions = counted.reported + 1;  // The loss counts for good on the next files.
     if (!result.lost &&
         !count(counted, terms.disruptions, least, outcome.disrupted, outcome.alone, disruptions))

@@ -97,6 +97,8 @@ class HandleState {
   [[nodiscard]] static bool note_shared(Last& last, HostTime time);
   [[nodiscard]] bool count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                            std::uint32_t& reported);
+  [[nodiscard]] bool is_in_doubt(const Terms& terms, bool from_now);
+  [[nodiscard]] bool is_first_to_meet(const Look& seen, std::uint64_t met);
   [[nodiscard]] std::uint64_t private_epoch(std::uint64_t spell) const;
 
   static constexpr unsigned kThreadBits = 8;

@@ -31,6 +31,19 @@ int attach(Files& files, const char* ceiling, std::span<const platform::Descript
   return files.attach_markers(files.page.vmclock.c_str(), files.page.region.c_str(), lent);
 }
 
+// The region is closed to most users, even outside a sandbox.
+bool lacks_the_agent(const Files& files, int failure) {
+  return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ||
+         (failure == EACCES && files.notes.ceiling_file.st_ino != 0);
+}
+
+// EBUSY if the loan was refused, or is of other files.
+int attach_loan(Files& files, const char* ceiling, const LentFiles& lent) {
+  const int failure = attach(files, ceiling, lent);
+  const bool refused = std::ranges::all_of(lent, [](const auto& file) { return file.get() < 0; });
+  return refused || (failure != 0 && failure != EAGAIN) ? EBUSY : failure;
+}
+
 // It writes nothing.
 void look_as_observer(const Files& files, Look& seen) {
   Shared shared = files.notes.shared;
@@ -107,18 +120,12 @@ int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noe
     const Loan loan = borrow(lender_.c_str(), patience);
     if (earlier == nullptr) socket_permit_.note_survival();
     if (loan.failure == EMFILE) return EMFILE;
-    if (loan.failure == ETIMEDOUT) return unanswered;
-    if (loan.failure == 0) {
-      failure = attach(*result, ceiling_.c_str(), loan.files);
-      const bool refused = std::ranges::all_of(loan.files, [](const auto& file) { return file.get() < 0; });
-      if (refused || (failure != 0 && failure != EAGAIN)) return unanswered;
-    }
+    if (loan.failure == 0) failure = attach_loan(*result, ceiling_.c_str(), loan.files);
+    if (loan.failure == ETIMEDOUT || failure == EBUSY) return unanswered;
   } else if (failure != 0 && result->notes.ceiling_file.st_ino != 0 && result->share_markers(*earlier)) {
     return 0;
   }
-  // The region is closed to most users, so what they lack is the agent.
-  if (failure == EACCES && result->notes.ceiling_file.st_ino != 0) return ENODEV;
-  return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ? ENODEV : failure;
+  return lacks_the_agent(*result, failure) ? ENODEV : failure;
 }
 
 Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& read) noexcept {
