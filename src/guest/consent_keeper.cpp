@@ -27,7 +27,9 @@ clock::Consent ConsentKeeper::begin_round(const clock::EpochNote& note, transpor
   // A clock that has never been set has claimed no boot.
   const bool is_ours = (given->boot == note.boot || given->boot == 0) &&
                        (given->epoch == note.epoch || (given->epoch == note.former && note.former != 0));
-  return is_ours ? clock::Consent{true, standing.handles, given->id} : standing;
+  // New files may have begun lower than the handles stand, and then leave the clock no step to take.
+  const bool handles = standing.handles || given->epoch != note.epoch;
+  return is_ours ? clock::Consent{true, handles, given->id} : standing;
 }
 
 clock::Consent ConsentKeeper::apply(clock::Consent standing, const clock::ClockModel& current,

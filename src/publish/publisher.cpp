@@ -101,9 +101,10 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const auto bequest = Bequest::in(*next).read();
   // An old copy of the region fits no ceiling. With no ceiling, the host's consent is used by starting
   // afresh.
-  const bool counts = bequest && bequest->label == owner_.label(next->notes.header) && bequest->epoch != 0 &&
-                      (reach ? note_.generation - bequest->generation <= 1
-                             : next->host_status().consented_timescale.load() == 0);
+  const bool ours = bequest && bequest->label == owner_.label(next->notes.header) && bequest->epoch != 0;
+  const bool counts = ours && (reach ? note_.generation - bequest->generation <= 1
+                                     : next->host_status().consented_timescale.load() == 0);
+  if (ours && !reach) note_.epoch = bequest->epoch;  // The one that such a consent names.
   if (counts) {
     const HostTime time = bequest->time_at(view, next->notes.header.tick_scale);
     if (!reach) reach = {time, bequest->epoch, bequest->timescale};

@@ -137,6 +137,15 @@ TEST_F(KeptConsents, TheHostsOutlastsALossBeforeAnyAgentHasReadIt) {
   EXPECT_TRUE(stands());
 }
 
+TEST_F(KeptConsents, TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead) {
+  consent_on_host();
+  rig.host_status().consented_timescale = kTimescale;
+  fs::remove(rig.page);
+  fs::remove(ceiling);
+  restart();
+  EXPECT_TRUE(begin_round().handles);
+}
+
 TEST_F(KeptConsents, TheHostsIsAnsweredOnlyWhenItEnds) {
   consent_on_host();
   EXPECT_TRUE(stands());
