@@ -8,6 +8,7 @@
 #include <iterator>
 
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "base/shortfalls.h"
 #include "clock/writer.h"
@@ -81,6 +82,14 @@ void require_replaceable(const fs::path& path) {
 bool is_replaced(const fs::path& path, std::uint64_t number) {
   const std::uint64_t named = path.empty() ? 0 : file_number(facts_of(path));
   return named != 0 && named != number;
+}
+
+// A VM's region is marked when it is made. If that was before this kernel started, it has missed no claim.
+bool is_unclaimed_since_boot(const Files& files) {
+  const View view = view_of(files.notes.shared, {{0}});
+  return files.claim().page == 0 && view.marked.timescale != 0 &&
+         view.marked.timescale == view.host.timescale &&
+         view.host.time - read_clock(CLOCK_BOOTTIME) > view.marked.time;
 }
 
 // Closed if it cannot be.
@@ -206,7 +215,9 @@ std::uint64_t PageOwner::keep_token(bool wanted) const try {
 }
 
 std::optional<bool> PageOwner::recalls_a_time(const Files& files) const {
-  return files.claim().boot == boot_ ? true : boots_.lists(boot_);
+  if (files.claim().boot == boot_) return true;
+  const std::optional<bool> listed = boots_.lists(boot_);
+  return !listed.has_value() && sources_.in_vm && is_unclaimed_since_boot(files) ? false : listed;
 }
 
 void PageOwner::open_markers() {

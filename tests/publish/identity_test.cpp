@@ -3,11 +3,13 @@
 
 #include <future>
 
+#include "base/kernel_clocks.h"
 #include "clock/confinement.h"
 #include "clock/loan.h"
 #include "clock/rig.h"
 #include "platform/machine_watch.h"
 #include "platform/socket_address.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -137,6 +139,29 @@ TEST_F(Identity, AnotherGuestsLineInASharedStateFolderIsNoTrace) {
   EXPECT_FALSE(finds_a_trace("press"));
   EXPECT_FALSE(finds_a_trace("lathe"));
   EXPECT_TRUE(finds_a_trace("press"));
+}
+
+// A pipe with no writer stands in for the disk.
+TEST_F(Identity, ACleanBootBesideALateDiskGetsTheTimescalesEpoch) {
+  const auto is_clean = [&](bool in_vm, Nanos since_launch) {
+    rig.writer.reset();
+    rig.page = rig.folder / "run/clock";
+    fs::remove_all(rig.page.parent_path());
+    rig.replace_region();
+    rig.mark();
+    rig.freeze(since_launch);
+    rig.publish_host_time();
+    rig.sources.in_vm = in_vm;
+    const ScratchFolder state;
+    rig.sources.state = state.path();
+    EXPECT_EQ(::mkfifo((state / "last-page").c_str(), 0600), 0);
+    rig.start_agent();
+    static_cast<void>(platform::Descriptor::open(state / "last-page", O_RDWR));
+    return !rig.writer->had_earlier_page();
+  };
+  EXPECT_TRUE(is_clean(true, read_clock(CLOCK_BOOTTIME) + 1h));
+  ASSERT_FALSE(is_clean(true, 1s)) << "it may have been restored";
+  known_bug("clean-boot-gets-a-drawn-epoch", is_clean(false, 1s));
 }
 
 TEST_F(Identity, AStrangersFilesInAnOpenFolderAreNotBelieved) {
