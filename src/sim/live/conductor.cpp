@@ -226,6 +226,7 @@ void Conductor::before_restore(const Event& event) {
 void Conductor::lose_files(const Event& event, const FileLoss& loss) {
   if (loss.file == FileLoss::File::kRing ||
       (loss.file == FileLoss::File::kRegion && loss.fault == FileLoss::Fault::kRemounted)) {
+    if (loss.fault == FileLoss::Fault::kRemounted) cast_.host.await_refusal(evidence_.failures);
     lose_file(regions::ring_path(setting_.workspace.regions()), loss.fault);
   } else {
     for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.lose(loss); });

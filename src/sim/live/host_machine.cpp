@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 #include <utility>
 
 #include "regions/ownership.h"
@@ -102,6 +103,13 @@ void HostMachine::look_for_failures(Nanos now, std::vector<std::string>& failure
   } else if (now > *rival_must_end_by_) {
     failures.push_back(fmt::format("a second daemon was still running at {:.2f} s", in_seconds(now)));
     rival_.kill();
+  }
+}
+
+void HostMachine::await_refusal(std::vector<std::string>& failures) {
+  while (rival_.started() && rival_must_end_by_) {
+    std::this_thread::sleep_for(std::chrono::microseconds{100});
+    look_for_failures(setting_.board.now(), failures);
   }
 }
 

@@ -28,6 +28,9 @@ class HostMachine {
   void strike();
   void restore();
 
+  // Until a second daemon has been refused, or has had its time for that. It may rightly take a new folder.
+  void await_refusal(std::vector<std::string>& failures);
+
   // Requires the daemon to be dead.
   void remove_regions() const;
 

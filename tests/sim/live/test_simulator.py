@@ -230,3 +230,13 @@ event = [{kind = "hang", process = "host", at = 0.5, until = 1},
          {kind = "kill", process = "guest", at = 0.7, until = 0.8}]""")
     output, _ = run.communicate()
     assert run.returncode == 0, output
+
+
+def test_a_second_daemon_is_judged_before_it_could_take_a_new_folder(sim):
+    run = sim("""seconds = 4
+guests = 1
+event = [{kind = "hang", process = "host", at = 0.9, until = 1.3},
+         {kind = "second_host", at = 1, until = 1.5},
+         {kind = "file", file = "region", fault = "remounted", at = 1.0001, until = 1.01}]""")
+    output, _ = run.communicate()
+    assert run.returncode == 0, output
