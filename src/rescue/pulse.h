@@ -16,9 +16,10 @@ namespace cotime::rescue {
 class Pulse {
  public:
   using Time = std::chrono::steady_clock::time_point;
+  static constexpr Nanos kUsualSlack = std::chrono::milliseconds{40};
 
   // The thread has done its work, and will sleep for `rest`. No harm is done if it then comes `slack` late.
-  void beat(Nanos rest, Nanos slack = {});
+  void beat(Nanos rest, Nanos slack = kUsualSlack);
 
   // Time::max() until the first beat.
   [[nodiscard]] Time due() const { return due_; }
@@ -27,7 +28,7 @@ class Pulse {
 
  private:
   std::atomic<Time> due_ = Time::max();
-  std::atomic<Nanos> slack_{};
+  std::atomic<Nanos> slack_ = kUsualSlack;
   std::atomic<pid_t> thread_ = 0;
 };
 

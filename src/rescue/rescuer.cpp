@@ -20,16 +20,14 @@ namespace {
 
 using Steady = std::chrono::steady_clock;
 
-// A rescue lasts this long, and as long again passes before the next. It has room for the late round, which
-// the daemon may have given up on, and for the one that this books. The threads sleep through most of it.
+// A rescue lasts this long, and as long again passes before the next, unless the slack is shorter. It has
+// room for the late round, which the daemon may have given up on, and for the one that this books. The
+// threads sleep through most of it.
 constexpr Nanos kTurn = std::chrono::milliseconds{40};
 
 // Ends a sleep, and does nothing else. On a PREEMPT_RT kernel the timer of a normal thread is served by a
 // kernel thread, which is starved too.
 constexpr int kWakeSignal = SIGURG;
-
-// A controller of 100 Hz or more that sleeps at all has done so by then.
-constexpr Nanos kWaitForAGap = std::chrono::milliseconds{10};
 
 // With this much CPU time in each turn's length, a thread finishes a round within a few. A rescue would gain
 // it little, and hold up a controller for a whole round.
@@ -136,7 +134,7 @@ void Rescuer::listen_for(int calls) const {
 void Rescuer::run() {
   ::prctl(PR_SET_NAME, "cotime-rescuer");
   // A thread that got nowhere in its turn may be waiting for a lock that another starved thread holds.
-  for (bool stuck = false; rest(kTurn, next_look());) {
+  for (bool stuck = false; rest(std::min(kTurn, pulses_.timing.slack()), next_look());) {
     stuck = rescue(stuck);
     std::ranges::transform(pulses_.both(), cpu_times_.begin(),
                            [](const Pulse* pulse) { return cpu_time_of(*pulse); });
@@ -181,7 +179,7 @@ Rescuer::Threads Rescuer::starved(Pulse::Time now) const {
 // A command may be waiting for a round.
 Pulse::Time Rescuer::rescue_time(const Pulse& pulse) const {
   const Pulse::Time due = pulse.due();
-  return due == Pulse::Time::max() ? due : due + std::max(command_ ? kTurn : pulse.slack(), kTurn);
+  return due == Pulse::Time::max() ? due : due + std::min(command_ ? kTurn : kUnbounded, pulse.slack());
 }
 
 // A thread that has not begun may do so at any moment.

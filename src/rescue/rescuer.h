@@ -17,14 +17,18 @@
 
 namespace cotime::rescue {
 
+// A controller of 100 Hz or more that sleeps at all has done so by then.
+constexpr Nanos kWaitForAGap = std::chrono::milliseconds{10};
+
 // How late a round may come. Most of the holdover margin is kept for the daemon's outages. And however long
 // the margin is, SYNCED is due 3 s after a pause, which the agent cannot see until it runs.
 //
 // A guest with no margin has no dropout to fear. If it sleeps long, it is making room for a crowd or for a
 // daemon that is starting, and prompt rescues would take that room.
 [[nodiscard]] constexpr Nanos slack_within(Nanos holdover_margin, Nanos sleep) {
-  return std::min<Nanos>(holdover_margin > Nanos::zero() ? holdover_margin / 8 : 4 * sleep,
-                         std::chrono::seconds{1});
+  const Nanos slack =
+      holdover_margin > Nanos::zero() ? holdover_margin / 8 : std::max(4 * sleep, Pulse::kUsualSlack);
+  return std::clamp<Nanos>(slack, kWaitForAGap, std::chrono::seconds{1});
 }
 
 class Rescuer {

@@ -126,6 +126,25 @@ TEST_F(Rescue, DoesNotLiftAThreadOverControllersIfItGetsItsCoreWithoutThat) {
   EXPECT_LT(lifts, 10);  // Of 25 occasions. One is right where the machine's hypervisor has taken the core.
 }
 
+// The quickest of many rescues, since a stall of the machine can delay any one.
+TEST_F(Rescue, ComesSoonerForAShortMargin) {
+  constexpr Nanos kMargin = 40ms;
+  Rescuer rescuer(pulses, 99);
+  std::atomic<bool> in_time = false;
+  const std::jthread timing([&](const std::stop_token& stop) {
+    platform::prepare_timing_thread(core);
+    for (auto last = Steady::now(); !stop.stop_requested();) {
+      pulses.timing.beat(1ms, slack_within(kMargin, 1ms));
+      platform::sleep_for(1ms);
+      const auto now = Steady::now();
+      const Nanos gap = now - std::exchange(last, now);
+      if (gap > 2 * kWaitForAGap && gap < kMargin && platform::own_priority() > kControllers) in_time = true;
+    }
+  });
+  while (pulses.timing.thread() == 0) std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(control_until(in_time));
+}
+
 TEST_F(Rescue, LeavesAThreadAloneWhileItHasSlack) {
   Rescuer rescuer(pulses, 99);
   std::atomic<bool> lent = false;
