@@ -31,11 +31,14 @@ constexpr int kAnswersForOneScattered = 3;
 // Each change of turns takes a core from some guest in the middle of its round.
 constexpr Nanos kLongestTurn{500'000};
 
-// So even four responders on one core leave it some time.
+// So it takes a fifth of its core at most.
 constexpr int kRestPerTurn = 4;
 
 // So much earlier rest counts. It lets the responders see a group of guests through with no pause.
 constexpr Nanos kRestInHand = rounds::kTick;
+
+// Above what the longest turn and a call during its rest can run up. The reference may step back.
+constexpr Nanos kMostOwed = 2 * kRestPerTurn * kLongestTurn;
 
 constexpr int kLeastPriority = 1;
 
@@ -64,6 +67,10 @@ bool Precedence::begin_turn(HostTime now, bool kept_waiting) {
   turn_began_ = gave_way_ = now;
   answers_call_ = called_.exchange(0) != 0;
   brief_ = answers_call_ || (kept_waiting && raised());
+  if (kept_waiting && raised()) gap_began_ = now;
+  // The gap may end at any moment, and leave the last turn unpaid.
+  longest_ = std::clamp(std::chrono::abs(now - gap_began_) / kRestPerTurn, kLongestHold, kLongestTurn);
+  if (rested_ > now) longest_ = kLongestHold;  // A call has cut its rest short.
   return answers_call_;
 }
 
@@ -71,24 +78,30 @@ bool Precedence::begin_turn(HostTime now, bool kept_waiting) {
 bool Precedence::goes_on(HostTime now) {
   if (!raised()) return true;
   if (std::chrono::abs(now - gave_way_) >= kLongestHold) give_way(now);
-  return brief_ ? gave_way_ == turn_began_ : std::chrono::abs(now - turn_began_) < kLongestTurn;
+  return brief_ ? gave_way_ == turn_began_ : std::chrono::abs(now - turn_began_) < longest_;
 }
 
-HostTime Precedence::turn_ends() const {
-  return raised() && !brief_ ? turn_began_ + kLongestTurn : HostTime{};
-}
+HostTime Precedence::turn_ends() const { return raised() && !brief_ ? turn_began_ + longest_ : HostTime{}; }
 
 HostTime Precedence::end_turn(HostTime now) {
   if (!raised()) return now;
   if (answers_call_) {
     // To give way twice would waste the call that ended the first wait.
     if (gave_way_ == turn_began_) give_way(now);
+    owe_rest(turn_began_ + kLongestHold);
     return now;
   }
   if (std::chrono::abs(now - raised_at_) >= raised_for_ || platform::own_priority() == 0) fall();
-  const Nanos turn = std::min(std::chrono::abs(now - turn_began_), kLongestTurn) + kSwitches;
-  rested_ = std::clamp(rested_ + turn, now - kRestInHand, now) + kRestPerTurn * turn;
+  const Nanos turn = owe_rest(now);
   return std::max(rested_, now + turn);
+}
+
+// Gives what the turn has cost its core.
+Nanos Precedence::owe_rest(HostTime ended) {
+  const Nanos turn = std::min(std::chrono::abs(ended - turn_began_), kLongestTurn) + kSwitches;
+  const Nanos in_hand = std::min(std::chrono::abs(turn_began_ - gap_began_), kRestInHand);
+  rested_ = std::clamp(rested_ + turn, ended - in_hand, ended + kMostOwed) + kRestPerTurn * turn;
+  return turn;
 }
 
 // A call may have lifted it at any moment, and its priority may have been taken back.
@@ -98,7 +111,6 @@ void Precedence::give_way(HostTime now) {
   if (called_ == 0) platform::give_way();  // To a controller that has the least priority too.
 }
 
-// Not during a call, which would lift a thread that no longer gives way.
 void Precedence::fall() {
   if (State raised = State::kRaised; !state_.compare_exchange_strong(raised, State::kNormal)) return;
   called_ = 0;

@@ -1,8 +1,9 @@
 // A responder's real-time priority, for when guests go unserved because it is kept from its core.
 //
 // A raised responder has the least priority. That puts it ahead of a crowd, and interrupts no controller. It
-// must sleep after each turn, whatever the guests ask. A turn in a controller's gap is brief: if normal tasks
-// are left under 5% of a core, the kernel stops the controller for up to 50 ms (journal/hold-ups.md).
+// must sleep after each turn, whatever the guests ask. In a controller's gap, only that gap pays for its
+// turns: if normal tasks are left under 5% of a core, the kernel stops the controller for up to 50 ms
+// (journal/hold-ups.md).
 //
 // Controllers may leave each core some time, but never two cores at once. A raised responder runs just when
 // its own core falls free, as the guests there are about to. So it may call a responder on another core,
@@ -18,11 +19,13 @@
 
 namespace cotime::host {
 
-// All but call() is for the responder's own thread.
+// All but raised() and call() is for the responder's own thread.
 class Precedence {
  public:
   // Does nothing if the priority is refused.
   void raise(HostTime now, Nanos time);
+  // Does nothing during a call, which would lift a thread that no longer gives way.
+  void fall();
   [[nodiscard]] bool raised() const { return state_ != State::kNormal; }
 
   // A call ends it.
@@ -44,20 +47,22 @@ class Precedence {
  private:
   enum class State : std::uint8_t { kNormal, kRaised, kBeingCalled };
 
+  Nanos owe_rest(HostTime ended);
   void give_way(HostTime now);
-  void fall();
 
   std::atomic<State> state_ = State::kNormal;
   std::atomic<std::uint32_t> called_ = 0;  // A futex.
   pid_t thread_ = 0;                       // Written only at kNormal.
   HostTime raised_at_{};
   Nanos raised_for_{};
-  HostTime rested_{};  // When it has rested for all its turns.
+  HostTime rested_{};     // When it has rested for all its turns.
+  HostTime gap_began_{};  // When it last got its core after a wait.
   std::uint16_t answers_ = 0;
 
   // Of the present turn.
   bool answers_call_ = false;
   bool brief_ = false;
+  Nanos longest_{};
   HostTime turn_began_{};
   HostTime gave_way_{};
 

@@ -1,6 +1,9 @@
 #include "host/responder.h"
 
+#include <sched.h>
+
 #include "host/cadence.h"
+#include "platform/run_delay.h"
 #include "platform/scheduling.h"
 #include "rounds/glances.h"
 
@@ -20,8 +23,11 @@ constexpr int kLatencySmoothing = 16;
 // Publishing to so many takes a few microseconds.
 constexpr int kPortsBetweenChecks = 16;
 
-// An idle core wakes sooner. A responder that comes this late has had to wait for another task.
+// An idle core wakes sooner.
 constexpr Nanos kKeptWaiting{200'000};
+
+// A thread that is ready gets a free core sooner. A loop of several kHz keeps it waiting for little more.
+constexpr Nanos kBehindATask{25'000};
 
 // A controller is in the way of many turns. The kernel, or a hypervisor below it, holds up only a few.
 constexpr int kRecentTurns = 64;
@@ -65,15 +71,28 @@ Responder::Responder(Crew& crew, std::size_t number, int priority,
       priority_(priority),
       precedence_(crew.posts[number].precedence) {}
 
+// What came between the time for a turn and its start.
+struct Responder::Wait {
+  Nanos late;
+  Nanos queued;  // The part in which it was ready, and another task had its core.
+
+  // Another task may have been in the way. On a real-time kernel, one holds up a normal thread's timer too.
+  [[nodiscard]] bool any() const { return late >= kKeptWaiting || queued >= kBehindATask; }
+  // It was no stall of the machine, which a priority would not have shortened.
+  [[nodiscard]] bool for_a_task() const { return queued >= std::max(kKeptWaiting, late / 2); }
+};
+
 void Responder::run(const std::stop_token& stop) {
   Crew::Post& post = crew_.posts[number_];
+  platform::RunDelay run_delay;
   for (HostTime wakes = crew_.reference.now(); !stop.stop_requested();) {
     if (!due(house_kept_, crew_.out_of_reach, kCallsLast)) precedence_.scatter_answer();
     const HostTime now = crew_.reference.now();
-    const Nanos late = std::clamp<Nanos>(now - wakes, {}, kTick);
+    const Nanos late = std::max<Nanos>(now - wakes, {});
+    const Wait wait{late, priority_ > 0 ? std::min(run_delay.take(), late) : Nanos::zero()};
     const bool called = precedence_.begin_turn(now, late >= kKeptWaiting);
     crew_.loan.tend(now);
-    heed_lateness(now, late);
+    heed(now, wait);
     if (called) {
       // It then waits for its core and does not sleep, so that it sees when that falls free.
       post.wakes.store(wakes = std::min(wakes, now), std::memory_order_relaxed);
@@ -81,7 +100,8 @@ void Responder::run(const std::stop_token& stop) {
       static_cast<void>(precedence_.end_turn(crew_.reference.now()));
       continue;
     }
-    const HostTime wanted = take_turn(now, stop);
+    if (core_is_taken()) precedence_.fall();
+    const HostTime wanted = take_turn(now, wait, stop);
     wakes = std::max(wanted, precedence_.end_turn(crew_.reference.now()));
     post.listened.store({}, std::memory_order_relaxed);
     post.wakes.store(wakes, std::memory_order_relaxed);
@@ -90,45 +110,56 @@ void Responder::run(const std::stop_token& stop) {
 }
 
 // A priority helps only if another task is in the way, and is worth its cost only if a guest suffers.
-void Responder::heed_lateness(HostTime now, Nanos late) {
-  latency_ += (late - latency_) / kLatencySmoothing;
+void Responder::heed(HostTime now, const Wait& wait) {
+  latency_ += (std::min(wait.late, kTick) - latency_) / kLatencySmoothing;
   if (priority_ == 0) return;
   raised_turns_ = precedence_.raised() ? std::min(raised_turns_ + 1, kRecentTurns) : 0;
-  if (raised_turns_ > 0) kept_waiting_ += ((late >= kKeptWaiting ? 1 : 0) - kept_waiting_) / raised_turns_;
+  if (raised_turns_ > 0) kept_waiting_ += ((wait.any() ? 1 : 0) - kept_waiting_) / raised_turns_;
   bool needed = !due(now, crew_.kept_apart, kCallsLast);
-  if (late >= kKeptWaiting && due(now, guests_asked_, kTick)) {
+  if (wait.any() && due(now, guests_asked_, kTick)) {
     guests_asked_ = now;
-    const auto suffers = [now, restarted = !due(now, started_, kWordLasts)](const Port* port) {
-      // After an outage there is no time to wait for a guest's word.
-      return restarted || goes_unserved(*port->region, now, kUnservedTooLong);
+    const auto one_goes_unserved = [&](Nanos time) {
+      return std::ranges::any_of(server_.ports().members(),
+                                 [&](const Port* port) { return goes_unserved(*port->region, now, time); });
     };
-    if (std::ranges::any_of(server_.ports().members(), suffers)) {
+    const bool controllers = precedence_.raised() && kept_waiting_ >= kOftenKeptWaiting;
+    // After an outage there is no time to wait for a guest's word.
+    const bool restarted = wait.late >= kKeptWaiting && !due(now, started_, kWordLasts);
+    if (restarted || one_goes_unserved(wait.for_a_task() ? kUnservedTooLong : kOutOfReach)) {
       needed = true;
-      if (precedence_.raised() && kept_waiting_ >= kOftenKeptWaiting) {
-        crew_.kept_apart = now;
-        const auto missed = [now](const Port* port) {
-          return goes_unserved(*port->region, now, kOutOfReach);
-        };
-        if (std::ranges::any_of(server_.ports().members(), missed)) crew_.out_of_reach = now;
-      }
+      if (controllers) crew_.kept_apart = now;
+      if (controllers && one_goes_unserved(kOutOfReach)) crew_.out_of_reach = now;
     }
   }
-  if (needed) precedence_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
+  if (needed && !core_is_taken())
+    precedence_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
 }
 
-// Gives the time to wake again. Calls go round the responders that are on different cores.
-HostTime Responder::take_turn(HostTime now, const std::stop_token& stop) {
-  const std::size_t callers = crew_.on_different_cores;
-  if (!precedence_.raised() || due(now, crew_.kept_apart, kCallsLast) || number_ >= callers ||
-      !expect(now, false).awaits(now))
-    return attend(stop);
-  const auto overdue = [now](const Crew::Post& post) {
-    return now - post.wakes.load(std::memory_order_relaxed) >= kKeptWaiting;
-  };
-  Crew::Post& next = crew_.posts[(number_ + 1) % callers];
+// A core has real-time turns for one responder only: the first of those on it that wants them.
+bool Responder::core_is_taken() {
+  const int core = ::sched_getcpu();
+  crew_.posts[number_].core.store(core, std::memory_order_relaxed);
+  return std::ranges::any_of(std::span(crew_.posts).first(number_), [core](const Crew::Post& post) {
+    return post.precedence.raised() && post.core.load(std::memory_order_relaxed) == core;
+  });
+}
+
+Crew::Post* Responder::next_raised() const {
+  for (std::size_t step = 1; step < kResponders; ++step) {
+    if (Crew::Post& post = crew_.posts[(number_ + step) % kResponders]; post.precedence.raised())
+      return &post;
+  }
+  return nullptr;
+}
+
+// Gives the time to wake again. Calls go round the raised responders.
+HostTime Responder::take_turn(HostTime now, const Wait& wait, const std::stop_token& stop) {
+  const bool calls = precedence_.raised() && !due(now, crew_.kept_apart, kCallsLast);
+  Crew::Post* const next = calls ? next_raised() : nullptr;
+  if (next == nullptr || !expect(now, false).awaits(now)) return attend(stop);
+  const bool next_is_overdue = now - next->wakes.load(std::memory_order_relaxed) >= kKeptWaiting;
   // After a call it leaves its core to the guests at once.
-  if ((overdue(crew_.posts[number_]) || overdue(next)) && next.precedence.call(now, priority_))
-    return now + kStandBy;
+  if ((wait.any() || next_is_overdue) && next->precedence.call(now, priority_)) return now + kStandBy;
   return std::min(attend(stop), now + kStandBy);
 }
 

@@ -23,6 +23,7 @@ struct Crew {
     std::atomic<HostTime>
         listened;                 // Renewed every few microseconds while it listens, so it lapses by itself.
     std::atomic<HostTime> wakes;  // While it sleeps.
+    std::atomic<int> core;        // Of its last turn.
     alignas(64) Precedence precedence;
   };
 
@@ -38,8 +39,7 @@ struct Crew {
   std::atomic<bool> sweep_owed;      // Of every lane, once in each tick.
   std::atomic<HostTime>
       kept_apart;  // When a guest last went unserved, and even a raised responder had to wait.
-  std::atomic<HostTime> out_of_reach;           // When one last stayed so, in spite of the calls.
-  std::atomic<std::size_t> on_different_cores;  // The first so many responders are.
+  std::atomic<HostTime> out_of_reach;  // When one last stayed so, in spite of the calls.
 };
 
 // Whether the guest's rounds have found no responder for at least `time`.
@@ -59,10 +59,14 @@ class Responder {
   [[nodiscard]] std::uint64_t heartbeats() const { return heartbeats_.load(std::memory_order_relaxed); }
 
  private:
-  [[nodiscard]] HostTime take_turn(HostTime now, const std::stop_token& stop);
+  struct Wait;
+
+  [[nodiscard]] HostTime take_turn(HostTime now, const Wait& wait, const std::stop_token& stop);
+  [[nodiscard]] Crew::Post* next_raised() const;
+  [[nodiscard]] bool core_is_taken();
   void answer_call(HostTime now);
   [[nodiscard]] HostTime attend(const std::stop_token& stop);
-  void heed_lateness(HostTime now, Nanos late);
+  void heed(HostTime now, const Wait& wait);
   [[nodiscard]] bool keep_house();
   void publish(HostTime now, ReferenceStanding::Word vouched);
   [[nodiscard]] bool listen(Nanos at_least);

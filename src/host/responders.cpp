@@ -80,7 +80,6 @@ bool Responders::one_has_hung() const {
 void Responders::place() {
   std::vector<int> cores = platform::inherited_cores();
   if (crew_.options.cpu >= 0) cores = {crew_.options.cpu};
-  crew_.on_different_cores = std::min(cores.size(), threads_.size());
   const Steady::time_point now = Steady::now();
   int error = 0;
   for (std::size_t number = 0; number < threads_.size(); ++number) {

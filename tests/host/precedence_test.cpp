@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <thread>
+#include <utility>
 
 #include "platform/scheduling.h"
 
@@ -77,6 +78,27 @@ TEST_F(RaisedResponder, LeavesNormalTasksOverHalfOfAControllersShortGap) {
   precedence.begin_turn(now, true);
   EXPECT_TRUE(precedence.goes_on(now + 10us));
   EXPECT_FALSE(precedence.goes_on(now + 40us));
+}
+
+TEST_F(RaisedResponder, LeavesNormalTasksMostOfAControllersGapOfAnyLength) {
+  for (const Nanos gap : {250us, 750us, 1500us, 3000us, 15'000us}) {
+    const HostTime end = (now += 6 * gap) + gap;
+    Nanos taken{};
+    for (bool kept_waiting = true; now < end; now = precedence.end_turn(now)) {
+      precedence.begin_turn(now, std::exchange(kept_waiting, false));
+      for (; now < end && precedence.goes_on(now); now += 1us) taken += 1us;
+    }
+    EXPECT_LT(taken, gap / 3) << gap.count();
+  }
+}
+
+TEST_F(RaisedResponder, TakesUnderAFifthFromNormalTasksThoughCallsCutItsRestShort) {
+  Nanos taken{};
+  for (HostTime call = now; call < kRaisedAt + 100ms; call += 1100us) {
+    ASSERT_TRUE(precedence.call(now = call, kHighest));
+    while (now < call + 1100us) taken += take_turn(10ms).real_time;
+  }
+  EXPECT_LT(taken, 20ms);
 }
 
 TEST_F(RaisedResponder, DoesNotSleepThroughACall) {

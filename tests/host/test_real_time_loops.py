@@ -37,6 +37,16 @@ def start_loops(plant):
     return loops
 
 
+def await_return(plant):
+    waiting = list(plant.agents)
+
+    def all_are_back():
+        waiting[:] = [name for name in waiting if plant.in_guest(name, "now")["status"] != "SYNCED"]
+        return not waiting
+
+    wait_for(all_are_back, 3, "return to SYNCED")
+
+
 def priorities(daemon):
     return {os.sched_getparam(responder).sched_priority for responder in responders_of(daemon)}
 
@@ -50,13 +60,7 @@ def test_marked_guests_are_back_within_3_s_and_the_daemon_gives_up_its_priority(
                    preexec_fn=lambda core=core: os.sched_setaffinity(0, [core]))
     loops = start_loops(plant)
     cotime("mark", "--all", "--regions", plant.regions)
-    waiting = list(plant.agents)
-
-    def all_are_back():
-        waiting[:] = [name for name in waiting if plant.in_guest(name, "now")["status"] != "SYNCED"]
-        return not waiting
-
-    wait_for(all_are_back, 3, "return to SYNCED")
+    await_return(plant)
     for loop in loops:
         plant.kill(loop)
     wait_for(lambda: priorities(plant.daemon) == {0}, 20, "return to normal priority")
