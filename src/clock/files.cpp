@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "platform/lost_pages.h"
+#include "platform/pluggable.h"
 
 namespace cotime::clock {
 namespace {
@@ -139,6 +140,7 @@ BootId boot_of_clock(const char* page) noexcept {
 
 void Unmap::operator()(Files* files) const noexcept {
   platform::stop_guarding(files);
+  platform::forget_pluggable(&files->region);
   if (const auto file = files->notes.counter_file; !file.empty()) {
     platform::stop_guarding(file.data());
     ::munmap(const_cast<std::byte*>(file.data()), file.size());
@@ -183,6 +185,9 @@ int Files::attach_markers(const char* vmclock_path, const char* region_path,
     failure = find_file(vmclock, header.vmclock_file, vmclock_path, Access::kRead, lent, facts);
   if (failure == 0) failure = find_file(region, header.region_file, region_path, notes.access, lent, facts);
   if (failure == 0 && !region_fits(*this, facts)) failure = ESTALE;
+  if (failure == 0 && notes.access == Access::kWrite &&
+      !platform::note_pluggable(&region, sizeof region, region_path))
+    failure = ENOMEM;
   if (failure != 0) {
     platform::map_zeros_over(&region, offsetof(Files, notes) - offsetof(Files, region));
     return failure;

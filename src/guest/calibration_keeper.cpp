@@ -16,6 +16,7 @@
 #include "store/reconciler.h"
 #include "sync/epochs.h"
 #include "transport/identity.h"
+#include "transport/unplug_guard.h"
 
 namespace cotime::guest {
 namespace {
@@ -140,6 +141,7 @@ class CalibrationKeeper final : public Service {
     const auto mapping = context_.region();
     if (!mapping) return;
     auto& region = mapping->as<transport::GuestRegion>();
+    const transport::UnplugGuard guard;
     // An unplugged device stays mapped, and another may have taken its address.
     if (region.header.magic != transport::GuestRegion::kMagic) return;
     store::Mailboxes& mailboxes = store::mailboxes_of(region);

@@ -16,6 +16,7 @@
 #include "regions/notify.h"
 #include "regions/regions.h"
 #include "transport/identity.h"
+#include "transport/unplug_guard.h"
 
 namespace cotime::guest {
 namespace {
@@ -26,6 +27,7 @@ void raise_own_marker(const Options& options) {
   if (options.regions.empty()) {
     const auto device =
         regions::map_region<transport::GuestRegion>(claim_devices().region, platform::Access::kWrite);
+    const transport::UnplugGuard guard;
     return mark(device.as<transport::GuestRegion>());
   }
   // With no agent to lead them on, readers may still be on a file that has been deleted or replaced.
@@ -124,7 +126,10 @@ OwnCounter CounterWatch::look(records::HostStatus* host_status) {
   }
   // A process shares its kernel with the reference, and so can tell even while the daemon is down.
   const bool reference_moved = news.source_changed && counter_.boot_id != 0;
-  if ((news.resumed || reference_moved) && host_status != nullptr) host_status->raise_own_marker();
+  if ((news.resumed || reference_moved) && host_status != nullptr) {
+    const transport::UnplugGuard guard;
+    host_status->raise_own_marker();
+  }
   counter_.suspending = news.suspending ? 1 : 0;
   if (in_vm_) {
     counter_.vcpu_hot_plugged = platform::has_hot_plugged_cpu() ? 1 : 0;

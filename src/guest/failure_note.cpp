@@ -8,6 +8,7 @@
 #include "platform/whole_file.h"
 #include "regions/entries.h"
 #include "transport/checksummed.h"
+#include "transport/unplug_guard.h"
 
 namespace cotime::guest {
 namespace {
@@ -83,6 +84,7 @@ class FailureNote final : public Service {
   void keep_in_region() {
     const auto mapping = context_.region();
     auto& region = mapping->as<transport::GuestRegion>();
+    const transport::UnplugGuard guard;
     // An unplugged device stays mapped, and another may have taken its address.
     if (!latest_ || region.header.magic != transport::GuestRegion::kMagic) return;
     if (note_in(region).read() != latest_) note_in(region).write(*latest_);

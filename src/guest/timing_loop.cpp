@@ -40,6 +40,7 @@ std::optional<records::GuestReport> earlier_counts(const Link& link, const clock
 // An agent of release 0.5.0 leaves a consent lying for a while after it has used it, in the region and on its
 // page. So one counts only if that agent was still waiting for it.
 void take_over_consent(transport::GuestRegion& region, clock::Publisher& writer) {
+  const transport::UnplugGuard guard;
   const auto last = region.report.read();
   if (!last || last->consent_keeper == last->agent_id) return;
   region.consent.store({});  // It never clears this, so the host's word alone decides.
@@ -93,11 +94,13 @@ void TimingLoop::run(const std::stop_token& stop) {
   // They end with this process, and the next agent inherits the report.
   records::GuestReport last = report_.read();
   if (std::exchange(last.shortfalls, 0) != 0 && link_->plugged_in()) write_report(last);
+  unplug_guard_.reset();
 }
 
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
   const RawTime began = writer_.counter().now();
   end_round(sleep.booking);
+  unplug_guard_.reset();
   pulse_.beat(sleep.time, rescue::slack_within(statistics_.report().sync.holdover_margin, sleep.time));
   faults_.sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
   begin_round();
@@ -168,6 +171,7 @@ void TimingLoop::begin_round() {
   circumstances_.has_stragglers = writer_.has_stragglers();
 
   link_ = &links_.acquire();
+  unplug_guard_.emplace();
   region_ = &link_->region();
   offer_is_new_ = offered_.follow(offer_);
   take_consents();

@@ -23,6 +23,7 @@
 #include "rounds/agent_machine.h"
 #include "transport/follower.h"
 #include "transport/latest.h"
+#include "transport/unplug_guard.h"
 
 namespace cotime::guest {
 
@@ -102,6 +103,7 @@ class TimingLoop {
   Statistics::Circumstances circumstances_;
   rounds::AgentMachine machine_;
   ConsentKeeper consents_;
+  std::optional<transport::UnplugGuard> unplug_guard_;  // For the length of each round.
   Exchanger exchanger_;
   std::array<std::uint64_t, rounds::Burst::kExchanges> nonces_{};
   std::size_t nonces_left_ = 0;

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "platform/pluggable.h"
 
 namespace cotime::platform {
 namespace {
@@ -68,13 +69,18 @@ Mapping::Mapping(const Descriptor& file, const std::filesystem::path& path, Acce
       ::mmap(nullptr, length, protection(access), MAP_SHARED, file.get(), static_cast<off_t>(offset));
   if (address == MAP_FAILED) throw_errno("cannot map " + path.string());
   memory_ = {static_cast<std::byte*>(address), Unmap{length}};
+  if (access == Access::kWrite && !note_pluggable(address, length, path.native()))
+    throw std::system_error(ENOMEM, std::generic_category(), "cannot map " + path.string());
   // A hole that cannot be filled raises SIGBUS when it is touched. Asked like this, it is an error instead.
   const int populate = access == Access::kWrite ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
   if (S_ISREG(file_.st_mode) && ::madvise(address, length, populate) != 0 && errno == EFAULT)
     throw std::system_error(ENOSPC, std::generic_category(), "cannot map " + path.string());
 }
 
-void Mapping::Unmap::operator()(std::byte* address) const { ::munmap(address, size); }
+void Mapping::Unmap::operator()(std::byte* address) const {
+  forget_pluggable(address);
+  ::munmap(address, size);
+}
 
 bool Mapping::replaced() const {
   const struct stat named = facts_of(path_);

@@ -17,6 +17,7 @@
 #include "platform/owner_lock.h"
 #include "publish/read_only.h"
 #include "transport/identity.h"
+#include "transport/unplug_guard.h"
 
 namespace cotime::clock {
 namespace {
@@ -324,6 +325,7 @@ void PageOwner::claim(const Files& files, bool is_set) {
   const auto keep = [](std::atomic<std::uint64_t>& word, std::uint64_t value) {
     if (word.load() != value) word.store(value, std::memory_order_release);
   };
+  const transport::UnplugGuard guard;
   records::Claim& claim = files.claim();
   keep(claim.page, files.notes.header.claim);
   if (took_over_) keep(claim.took_over, files.notes.header.region_file);

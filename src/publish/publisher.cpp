@@ -4,6 +4,7 @@
 #include "clock/epoch.h"
 #include "publish/bequest.h"
 #include "transport/deadline_store.h"
+#include "transport/unplug_guard.h"
 
 namespace cotime::clock {
 namespace {
@@ -122,6 +123,7 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
       first.inquest.inherit(*bequest->question, next->notes.header.tick_scale, view.counter);
     // The lost files may be out of reach. A marker makes their readers look at the claim.
     owner_.claim(*next, false);
+    const transport::UnplugGuard guard;
     first.terms.markers.signal = next->host_status().change_marker(view.markers.signal);
   }
   begin(std::move(next), first);
@@ -240,6 +242,7 @@ void Publisher::keep_note() {
   AgentArea::of(files_->page).note.write(note_);
   CeilingArea::of(files_->ceiling_file).note.write(note_);
   if (!entry.terms.markers.signal.present()) return;  // The device may be unplugged.
+  const transport::UnplugGuard guard;
   const std::uint64_t scale = files_->notes.header.tick_scale;
   const ClockModel& model = entry.terms.next.model;
   Bequest::in(*files_).write({owner_.label(files_->notes.header), note_.generation, scale,

@@ -3,5 +3,5 @@ add_library(cotime_transport_layout INTERFACE)
 target_link_libraries(cotime_transport_layout INTERFACE cotime_records)
 
 if(COTIME_PROGRAMS)
-  cotime_library(transport cotime_transport_layout)
+  cotime_library(transport cotime_transport_layout cotime_platform)
 endif()

@@ -1,0 +1,46 @@
+#include "transport/thread_timer.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+
+#include "base/kernel_clocks.h"
+
+namespace cotime::transport {
+
+ThreadTimer::~ThreadTimer() {
+  if (thread_ == ::gettid()) static_cast<void>(::timer_delete(timer_));
+}
+
+int ThreadTimer::start(Nanos first, Nanos period) {
+  sigset_t only;
+  ::sigemptyset(&only);
+  ::sigaddset(&only, signal_);
+  ::pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
+  // A forked child has none of its parent's timers.
+  if (thread_ != ::gettid() && !create()) return errno;
+  const itimerspec times{.it_interval = to_timespec(period), .it_value = to_timespec(first)};
+  return ::timer_settime(timer_, 0, &times, nullptr) == 0 ? 0 : errno;
+}
+
+void ThreadTimer::stop() const {
+  const itimerspec never{};
+  if (thread_ != 0) static_cast<void>(::timer_settime(timer_, 0, &never, nullptr));
+}
+
+bool ThreadTimer::create() {
+  struct sigaction action{};
+  action.sa_flags = SA_RESTART;
+  action.sa_handler = handler_;
+  ::sigaction(signal_, &action, nullptr);
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_signo = signal_;
+  event._sigev_un._tid = ::gettid();
+  thread_ = ::timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0 ? event._sigev_un._tid : 0;
+  return thread_ != 0;
+}
+
+}  // namespace cotime::transport
