@@ -13,6 +13,7 @@
 #include "monitor/condition.h"
 #include "records/claim.h"
 #include "regions/regions.h"
+#include "regions/replacement.h"
 
 namespace cotime::cli {
 namespace {
@@ -79,9 +80,9 @@ void Consents::give(const std::filesystem::path& folder, const std::string& name
   if (timescale == 0) throw std::runtime_error("no daemon has served " + name + " yet");
   const transport::HostConsent consent{random_word(), mapping.as<records::Claim>(records::kClaimOffset).boot,
                                        epoch};
-  leave_beside(mapping.path(), consent);
   region.consent.write(consent);
   region.host_status.consented_timescale = timescale;
+  leave_beside(mapping.path(), consent);  // Any sooner, it would pass for one that has been answered.
   results_[name] = nullptr;
   asked_.push_back({name, std::move(mapping), timescale, epoch});
 }
@@ -95,7 +96,7 @@ json Consents::await() {
       if (region.host_status.consented_timescale == guest.timescale) return false;
       const std::uint64_t epoch = report_in(region).epoch;
       if (epoch == 0) return false;
-      regions::remove_entry(regions::consent_path(guest.mapping.path()));
+      regions::settle_consent(guest.mapping.path(), region);
       results_[guest.name] = {{"started", epoch != guest.epoch}, {"epoch", epoch}};
       return true;
     });

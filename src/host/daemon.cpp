@@ -7,6 +7,7 @@
 
 #include "base/kernel_clocks.h"
 #include "host/calibration_replica.h"
+#include "host/consent_watch.h"
 #include "host/event_log.h"
 #include "host/head_start.h"
 #include "host/lookout.h"
@@ -41,6 +42,7 @@ constexpr Nanos kTroubledTickPeriod = std::chrono::milliseconds{50};
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
   services.push_back(start_calibration_replica(context));
+  services.push_back(start_consent_watch(context));
   services.push_back(start_event_log(context));
   services.push_back(start_metrics(context));
   return services;

@@ -13,6 +13,10 @@ namespace cotime::regions {
 // Ends every bound that rests on the region, and withdraws its launch.
 void void_region(transport::GuestRegion& region);
 
+// The region alone says whether the host's consent stands. Once its agent has answered, this deletes the copy
+// that the next region at `path` would get. False while the consent stands.
+bool settle_consent(const std::filesystem::path& path, const transport::GuestRegion& region);
+
 // Voids the file, if it is a region, and deletes it. False if there was none.
 bool remove_region(const std::filesystem::path& path);
 

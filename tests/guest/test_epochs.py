@@ -92,3 +92,15 @@ def test_the_first_sync_is_right_though_the_counter_is_below_zero(plant, counter
     later = plant.in_guest("bystander", "now")
     assert first["time_ns"] < later["time_ns"] + SECOND
     assert (first["epoch"], first["disruptions"]) == (later["epoch"], 0)
+
+
+def test_a_consent_that_is_used_after_its_command_has_ended_leaves_no_file(plant, counter):
+    plant.boot("press", *counter.flags)
+    counter.jump(1000 * SECOND)
+    wait_for(lambda: plant.in_guest("press", "status")["needs_new_epoch"], 20, "wait for a new epoch")
+    plant.kill(plant.agents["press"])
+    asked = plant.start(PREFIX / "bin/cotime", "new-epoch", "press", "--regions", plant.regions)
+    file = plant.regions / "consent-guest-press"
+    assert asked.wait(60) == 3 and file.exists()
+    plant.boot("press", *counter.flags)
+    wait_for(lambda: not file.exists(), 10, "end of the consent")
