@@ -1,5 +1,7 @@
 // cotime hook: what libvirt runs at each step of a VM's launch. It prints nothing, since libvirt would take
 // that for a new definition.
+#include <sysexits.h>
+
 #include <iostream>
 #include <iterator>
 
@@ -16,10 +18,14 @@ struct HookArguments {
   vm::Places places;
 };
 
-int hook(const HookArguments& arguments) {
+int hook(const HookArguments& arguments) try {
   const vm::Definition definition({std::istreambuf_iterator<char>(std::cin), {}});
   vm::run_hook(arguments.operation, definition, arguments.daemon, arguments.places);
   return kExitFine;
+} catch (const vm::LaunchRefused&) {
+  if (arguments.operation != "prepare") throw;
+  static_cast<void>(exit_code_of("cotime", []() -> int { throw; }));
+  return EX_TEMPFAIL;  // After any other failure of this step, the hook's script lets the VM start.
 }
 
 }  // namespace

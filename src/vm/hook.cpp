@@ -21,6 +21,7 @@
 #include "vm/alias.h"
 #include "vm/alias_lock.h"
 #include "vm/launch_record.h"
+#include "vm/namespace_description.h"
 #include "vm/own_arguments.h"
 #include "vm/qualification.h"
 #include "vm/region_files.h"
@@ -57,15 +58,17 @@ class Launcher {
   void rehearse() const {
     const fs::path trial = definition_.regions() / ("trial-" + uuid_);
     regions::require_honest_path(definition_.regions());
+    attempt([&] { regions::create_folder(places_.running()); });
+    const auto turn = turn_among_hooks();
     regions::remove_entry(trial);
     try {
       make_region(trial, devices_.carrier);
     } catch (const std::exception& error) {
       regions::remove_entry(trial);
-      throw std::runtime_error(fmt::format("{} is not resumed here, since its clock could not be told: {}",
-                                           definition_.name(), error.what()));
+      refuse(error.what());
     }
     regions::remove_entry(trial);
+    attempt([&] { replace_text(resume_note(), ""); });
   }
 
   void prepare(std::int64_t daemon) const {
@@ -76,6 +79,10 @@ class Launcher {
     LaunchRecord record{.alias = devices_.region, .vm = definition_.name(), .starter = process_id(daemon)};
     const std::string doubt = doubt_of_tsc();
     record.trouble = attempt([&] { provide_region(record, doubt.empty()); });
+    if (std::error_code absent; fs::remove(resume_note(), absent) && record.guest.empty()) {
+      release();
+      refuse(record.trouble);
+    }
     if (record.trouble.empty() && !record.vouched) {
       record.trouble = doubt;
       log(record.trouble);
@@ -112,6 +119,7 @@ class Launcher {
   void release() const {
     remove_alias();
     attempt([&] { end_launch(uuid_); });
+    attempt([&] { fs::remove(resume_note()); });
     attempt([&] { remove_provisioned(); });  // The hook may not have seen the VM start.
   }
 
@@ -130,6 +138,19 @@ class Launcher {
       return error.what();
     }
   }
+
+  [[noreturn]] void refuse(std::string_view cause) const {
+    throw LaunchRefused(fmt::format("{} is not resumed here, since its clock could not be told: {}",
+                                    definition_.name(), cause));
+  }
+
+  // For choosing a name, and for taking room, which a rehearsal would otherwise deny to a real launch.
+  [[nodiscard]] regions::FolderLock turn_among_hooks() const {
+    return regions::FolderLock(places_.running(), kNamingPatience);
+  }
+
+  // Nothing else tells `prepare` that the VM is about to resume, and not to boot.
+  [[nodiscard]] fs::path resume_note() const { return places_.running() / (uuid_ + ".resumes"); }
 
   [[nodiscard]] fs::path blank() const { return places_.lasting() / ("blank-" + uuid_); }
 
@@ -208,22 +229,22 @@ class Launcher {
   }
 
   // Until the record is written, the name looks free to the hook of another VM.
-  std::string claim_name(LaunchRecord& record) const {
-    const regions::FolderLock turn(places_.running(), kNamingPatience);
+  std::string claim_region(LaunchRecord& record) const {
+    const auto turn = turn_among_hooks();
     turn.require_turn();
     attempt([&] { end_abandoned_launches(); });
     remove_provisioned();
     std::string guest = guest_name();
     record.region = regions::guest_path(definition_.regions(), guest);
     attempt([&] { write_launch(places_, uuid_, record); });
+    regions::remove_region(record.region);
+    make_region(record.region, devices_.carrier);
     return guest;
   }
 
   void provide_region(LaunchRecord& record, bool sound) const {
     regions::require_honest_path(definition_.regions());
-    const std::string guest = claim_name(record);
-    regions::remove_region(record.region);
-    make_region(record.region, devices_.carrier);
+    const std::string guest = claim_region(record);
     const auto file = regions::open_entry(record.region, platform::Access::kWrite);
     std::tie(record.device, record.inode) = platform::id_of(platform::facts_of(file));
     regions::change_region(file, record.region,
@@ -249,6 +270,9 @@ class Launcher {
     fs::permissions(blank(), fs::perms::owner_read | fs::perms::owner_write);
     fs::resize_file(blank(), devices_.carrier == regions::Carrier::kPmem ? regions::kPmemFileSize
                                                                          : transport::kPrivateDeviceSize);
+    // A guest reads this only as it boots, and a later launch may put a region behind the same device.
+    if (devices_.carrier == regions::Carrier::kPmem)
+      attempt([&] { describe_namespace(platform::Descriptor::open(blank(), O_WRONLY)); });
     point_alias(blank(), devices_.region);
   }
 

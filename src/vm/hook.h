@@ -6,12 +6,18 @@
 #pragma once
 
 #include <cstdint>
+#include <stdexcept>
 #include <string_view>
 
 #include "vm/definition.h"
 #include "vm/places.h"
 
 namespace cotime::vm {
+
+// The VM must not be resumed.
+struct LaunchRefused : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
 
 // Throws only to refuse the operation: a restore or migration whose region could not be marked, or a launch
 // that would open a region of another's. Any other trouble goes to the system log and the launch's record.

@@ -188,6 +188,49 @@ TEST_F(Hook, WithoutAFolderItRefusesOnlyALoad) {
               testing::HasSubstr("Not a directory"));
 }
 
+TEST_F(Hook, ALoadIsRefusedIfItsRegionCanNoLongerBeMade) {
+  const Definition press = attached();
+  for (const char* load : {"restore", "migrate"}) {
+    fs::remove(regions.path());
+    run(load, press);
+    fs::remove(regions.path());
+    std::ofstream{regions.path()} << "in the way";
+    EXPECT_THAT([&] { run("prepare", press); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("not resumed")));
+    EXPECT_TRUE(fs::is_empty(places.running()));
+  }
+  EXPECT_FALSE(signal(launch(press)).present());  // A start still goes ahead.
+}
+
+TEST_F(Hook, ABlankPmemDeviceIsDescribedAsARegionIs) {
+  const Definition press = attached();
+  const auto description = [&] {
+    run("prepare", press);
+    std::string head(regions::kPmemRegionOffset, '\0');
+    std::ifstream{alias(press)}.read(head.data(), std::ssize(head));
+    run("release", press);
+    return head;
+  };
+  const std::string of_a_region = description();
+  fs::remove(regions.path());
+  std::ofstream{regions.path()} << "in the way";
+  EXPECT_TRUE(description() == of_a_region);
+}
+
+TEST_F(Hook, OnlyAConsentThatHasHadNoAnswerReachesTheNextLaunch) {
+  const Definition press = attached();
+  constexpr transport::HostConsent kConsent{1, 2, 3};
+  for (const bool answered : {false, true}) {
+    const auto running = launch(press);
+    const auto mapping = regions::map_region<GuestRegion>(regions / "guest-press", platform::Access::kWrite);
+    mapping.as<GuestRegion>().report.write({});
+    mapping.as<GuestRegion>().host_status.consented_timescale = answered ? 0 : 1;
+    regions.write("consent-guest-press", {reinterpret_cast<const char*>(&kConsent), sizeof kConsent});
+    run("release", press);
+    EXPECT_NE(launch(press).as<GuestRegion>().consent.read().has_value(), answered);
+  }
+}
+
 TEST_F(Hook, VmsWhoseNamesAndUuidsLookAlikeKeepTheirOwnRegions) {
   const auto first = launch(attached({.name = "Presse Süd"}));
   Definition other = attached({.name = "Presse Söd"});
