@@ -127,7 +127,8 @@ int attach(const AttachArguments& arguments) {
   }
   vm::Attachment asked{.regions = platform::honest_path(arguments.regions),
                        .may_change_epoch = arguments.may_change_epoch,
-                       .tsc_hz = arguments.tsc_hz};
+                       .tsc_hz = arguments.tsc_hz,
+                       .tsc_hz_is_chosen = arguments.tsc_hz != 0};
   if (!arguments.carrier.empty()) asked.carrier = vm::carrier_named(arguments.carrier);
   Libvirt libvirt(arguments.uri);
   asked.trial = [&libvirt](const std::string& xml) { return libvirt->try_start(xml); };
@@ -143,6 +144,13 @@ int attach(const AttachArguments& arguments) {
     }
     const std::string before = definition.xml();
     vm::attach(definition, attachment);
+    if (const auto hz = vm::fixed_tsc_hz(definition);
+        asked.tsc_hz_is_chosen && hz != 0 && hz != asked.tsc_hz) {
+      fmt::print(stderr,
+                 "cotime: {:?} keeps the TSC frequency of {} Hz that its own <timer> sets, so --tsc-hz is "
+                 "not used\n",
+                 definition.name(), hz);
+    }
     if (const std::string cost = vm::cost_of_room(definition); !cost.empty())
       fmt::print(stderr, "cotime: {:?} {}\n", definition.name(), cost);
     return definition.xml() != before;
@@ -175,7 +183,8 @@ void add_attach_commands(Command& tool) {
       .option("--carrier", arguments.carrier, "pmem, the default, or ivshmem for the shared ring as well")
       .flag("--may-change-epoch", arguments.may_change_epoch,
             "Let its clock be set back when it is resumed on another host, or after this one's reboot")
-      .option("--tsc-hz", arguments.tsc_hz, "Its TSC frequency, unless it has one; by default this host's")
+      .option("--tsc-hz", arguments.tsc_hz,
+              "Its TSC frequency, unless it has its own; by default this host's")
       .regions(arguments.regions)
       .runs([&arguments, attaching] {
         arguments.regions_given = attaching.given("--regions");

@@ -48,9 +48,11 @@ class Attacher {
 
   // libvirt has an element for virtio-pmem, but version 9.0 cannot start a VM that has one. So that device
   // goes on QEMU's command line, which every version takes.
-  void add_devices(const Devices& devices, const TrialStart& trial) {
+  void add_devices(const Devices& devices, const TrialStart& trial, bool keeps_places) {
     if (devices.carrier == Carrier::kIvshmem)
-      return definition_.append(provide(plain_container("devices")), shmem_lines(devices));
+      return definition_.append(
+          provide(plain_container("devices")),
+          shmem_lines(devices, keeps_places ? std::vector<int>{} : slots_for_ivshmem(definition_)));
     auto lines = room_arguments(definition_, trial);
     note("addresses", address_settings_digest(definition_));
     std::ranges::copy(qemu_arguments(devices), std::back_inserter(lines));
@@ -202,13 +204,21 @@ void attach(Definition& definition, const Attachment& attachment) {
   }
   // A VM that came from another host keeps its frequency.
   const std::int64_t earlier_hz = own_tsc_hz(definition);
+  // The guest already knows its devices where libvirt has put them beside an earlier attachment's.
+  const bool keeps_places = !definition
+                                 .find(fmt::format("devices/shmem[@name='{}' and not(address/@bus='0x00')]",
+                                                   ring->filename().string()))
+                                 .empty();
   detach(definition);
   require_fit(definition, attachment.carrier);
   require_tsc_as_defined(definition);
 
   Attacher attacher(definition);
-  attacher.add_devices({.carrier = attachment.carrier, .region = *region, .ring = *ring}, attachment.trial);
-  if (definition.is_kvm()) attacher.fix_tsc(earlier_hz != 0 ? earlier_hz : attachment.tsc_hz);
+  attacher.add_devices({.carrier = attachment.carrier, .region = *region, .ring = *ring}, attachment.trial,
+                       keeps_places);
+  if (definition.is_kvm()) {
+    attacher.fix_tsc(earlier_hz != 0 && !attachment.tsc_hz_is_chosen ? earlier_hz : attachment.tsc_hz);
+  }
   attacher.write_metadata(attachment);
 }
 
@@ -237,6 +247,10 @@ bool claim_controllers(Definition& kept, const Definition& given) {
   if (notes.empty() || kept.metadata().empty()) return false;
   kept.append(kept.metadata(), notes);
   return true;
+}
+
+std::int64_t fixed_tsc_hz(const Definition& definition) {
+  return definition.is_kvm() ? own_tsc_hz(definition) : 0;
 }
 
 bool lacks_tsc_hz(const Definition& definition) { return definition.is_kvm() && own_tsc_hz(definition) == 0; }

@@ -120,13 +120,18 @@ std::optional<std::size_t> Definition::find_argument(std::string_view key) const
 }
 
 // The role "peer" keeps a saved or migrated VM from bringing old bytes back into a live region.
-std::vector<std::string> shmem_lines(const Devices& devices) {
+std::vector<std::string> shmem_lines(const Devices& devices, const std::vector<int>& slots) {
   std::vector<std::string> lines;
+  auto slot = slots.begin();
   for (const auto& [alias, bytes] : {std::pair{devices.ring, transport::kRingDeviceSize},
                                      std::pair{devices.region, transport::kPrivateDeviceSize}}) {
     lines.insert(lines.end(), {fmt::format("<shmem name='{}' role='peer'>", alias.filename().string()),
                                "  <model type='ivshmem-plain' />",
-                               fmt::format("  <size unit='M'>{}</size>", bytes >> 20U), "</shmem>"});
+                               fmt::format("  <size unit='M'>{}</size>", bytes >> 20U)});
+    if (slot != slots.end())
+      lines.push_back(fmt::format(
+          "  <address type='pci' domain='0x0000' bus='0x00' slot='{:#04x}' function='0x0' />", *slot++));
+    lines.emplace_back("</shmem>");
   }
   return lines;
 }

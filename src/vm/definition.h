@@ -45,8 +45,9 @@ class Definition : public XmlText {
 constexpr const char* kMetadataNamespace = "urn:cotime:vm:1";
 constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
 
-// The ivshmem carrier's two elements for <devices>.
-[[nodiscard]] std::vector<std::string> shmem_lines(const Devices& devices);
+// The ivshmem carrier's two elements for <devices>. They take the first `slots` of the root bus, if any.
+[[nodiscard]] std::vector<std::string> shmem_lines(const Devices& devices,
+                                                   const std::vector<int>& slots = {});
 [[nodiscard]] std::string shmem_xml(const Devices& devices);
 
 }  // namespace cotime::vm

@@ -19,20 +19,21 @@ std::string machine_of(const Definition& definition) {
   return definition.find("os/type").attribute("machine").value();
 }
 
-// The devices that may yet be given a slot of the root bus, from below.
+// The devices that libvirt may yet give an address.
 std::size_t unplaced_devices(const Definition& definition) {
-  if (machine_of(definition).find("q35") != std::string::npos) return 0;  // They go behind root ports.
   constexpr const char* kOnPci =
       "devices/*[not(address[@slot or @type != 'pci'] or @model = 'none')][self::interface or self::video or "
       "self::sound or self::rng or self::filesystem or self::watchdog or self::shmem or self::vsock or "
       "self::crypto or self::memballoon or self::hostdev[@type = 'pci' or @type = 'mdev'] or "
-      "self::controller[not(@model = 'pci-root' or @type = 'ide' or @type = 'fdc')] or @bus = 'virtio' or "
+      "self::controller[not(@model = 'pci-root' or @model = 'pcie-root' or @type = 'ide' or @type = 'fdc')] "
+      "or @bus = 'virtio' or "
       "target[@bus = 'virtio' or @type = 'pci-serial'] or self::disk[starts-with(target/@dev, 'vd')]]";
   // libvirt adds these to a file by itself: a balloon, a display, and controllers for USB, disks and
   // channels.
   constexpr std::size_t kImplied = 6;
-  const bool from_libvirt = !definition.find("devices/controller[@model = 'pci-root']").empty() &&
-                            !definition.find("devices/memballoon").empty();
+  const bool from_libvirt =
+      !definition.find("devices/controller[@model = 'pci-root' or @model = 'pcie-root']").empty() &&
+      !definition.find("devices/memballoon").empty();
   return definition.root().select_nodes(kOnPci).size() + (from_libvirt ? 0 : kImplied);
 }
 
@@ -56,7 +57,8 @@ std::set<long> slots_named(const std::string& text) {
 }
 
 RootBus root_bus_of(const Definition& definition) {
-  RootBus bus{.unplaced = unplaced_devices(definition)};
+  const bool has_root_ports = machine_of(definition).find("q35") != std::string::npos;
+  RootBus bus{.unplaced = has_root_ports ? 0 : unplaced_devices(definition)};
   for (const auto& found : definition.root().select_nodes("devices/*/address[@type='pci']")) {
     const auto number = [&](const char* part) {
       return std::strtol(found.node().attribute(part).value(), nullptr, 0);
@@ -80,6 +82,32 @@ RootBus root_bus_of(const Definition& definition) {
         fmt::format("addr{}{}", is_text ? "=" : "\":", property.node().attribute("value").value())));
   }
   return bus;
+}
+
+// From the highest down. libvirt fills the root bus from below, and keeps the slots above for the chipset.
+std::vector<int> free_slots(const Definition& definition) {
+  constexpr int kHighest = 0x19;
+  constexpr int kLowest = 2;
+  const RootBus bus = root_bus_of(definition);
+  std::vector<int> slots;
+  for (int slot = kHighest; slot >= kLowest; --slot) {
+    if (!bus.taken.contains(slot)) slots.push_back(slot);
+  }
+  slots.resize(slots.size() - std::min(slots.size(), bus.unplaced));
+  return slots;
+}
+
+// libvirt puts a new bridge on the first spare root port, and the firmware then numbers all later buses anew.
+bool has_spare_port_before_a_device(const Definition& definition) {
+  std::set<long> used{0};
+  for (const auto& bus : definition.root().select_nodes("devices/*/address[@type='pci']/@bus"))
+    used.insert(std::strtol(bus.attribute().value(), nullptr, 0));
+  return std::ranges::any_of(
+      definition.root().select_nodes("devices/controller[@model='pcie-root-port']/@index"),
+      [&](const pugi::xpath_node& port) {
+        const long bus = port.attribute().as_int();
+        return !used.contains(bus) && bus < *used.rbegin();
+      });
 }
 
 }  // namespace
@@ -108,18 +136,15 @@ void require_fit(const Definition& definition, regions::Carrier carrier) {
   }
 }
 
-// libvirt fills the root bus from below, and keeps the slots above for the chipset.
+std::vector<int> slots_for_ivshmem(const Definition& definition) {
+  const bool would_move = unplaced_devices(definition) != 0 || has_spare_port_before_a_device(definition);
+  return would_move ? free_slots(definition) : std::vector<int>{};
+}
+
 int free_slot(const Definition& definition) {
-  constexpr int kHighest = 0x19;
-  constexpr int kLowest = 2;
-  const RootBus bus = root_bus_of(definition);
-  std::vector<int> slots;
-  for (int slot = kLowest; slot <= kHighest; ++slot) {
-    if (!bus.taken.contains(slot)) slots.push_back(slot);
-  }
-  if (slots.size() <= bus.unplaced)
-    throw BadInput("this VM's root PCI bus may have no free slot. Use --carrier ivshmem");
-  return slots.back();
+  const std::vector<int> slots = free_slots(definition);
+  if (slots.empty()) throw BadInput("this VM's root PCI bus may have no free slot. Use --carrier ivshmem");
+  return slots.front();
 }
 
 void require_own_slot(const Definition& definition) {

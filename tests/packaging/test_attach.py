@@ -52,6 +52,17 @@ def node(folder, *domains):
     return "--connect", f"test://{folder}/node.xml"
 
 
+def test_a_given_frequency_replaces_attachs_own_but_not_the_users(file):
+    cotime("attach", "--xml", file, "--tsc-hz", 200_000_000)
+    cotime("attach", "--xml", file, *TSC)
+    assert file.read_text() == attached(PRESS)
+
+    own = '<timer name="tsc" frequency="3000000000"/>'
+    file.write_text(PRESS.replace('"utc"/>', f'"utc">{own}</clock>'))
+    assert "--tsc-hz is not used" in cotime("attach", "--xml", file, *TSC).stderr
+    assert own in file.read_text()
+
+
 def test_a_file_is_rewritten_in_place_and_libvirt_takes_it(file, tmp_path):
     file.chmod(0o640)
     link = tmp_path / "link.xml"

@@ -66,6 +66,27 @@ TEST(Attachment, TakesASlotThatIsFree) {
   EXPECT_THAT(definition.arguments().back(), EndsWith(",addr=0x18"));
 }
 
+TEST(Attachment, PutsIvshmemOnTheRootBusIfLibvirtWouldMoveOtherDevices) {
+  const auto on_root_bus = [](const std::string& devices) {
+    return at(attached({.devices = devices}, usual(Carrier::kIvshmem)),
+              "count(devices/shmem/address[@bus='0x00'])");
+  };
+  const auto with_card_on = [](const char* bus) {
+    return fmt::format(
+        "<controller type='pci' model='pcie-root'/><memballoon model='none'/>"
+        "<controller type='pci' index='1' model='pcie-root-port'><address type='pci' bus='0' "
+        "slot='1'/></controller>"
+        "<controller type='pci' index='2' model='pcie-root-port'><address type='pci' bus='0' "
+        "slot='2'/></controller>"
+        "<interface><address type='pci' bus='{}' slot='0'/></interface>",
+        bus);
+  };
+  EXPECT_EQ(on_root_bus("<interface/>"), "2");
+  EXPECT_EQ(on_root_bus(with_card_on("0x02")), "2");
+  EXPECT_EQ(on_root_bus(with_card_on("0x01")), "0");
+  EXPECT_EQ(on_root_bus("<interface/><shmem name='cotime-ring'/><shmem name='cotime-guest-old'/>"), "0");
+}
+
 TEST(Attachment, IsUndoneExactly) {
   for (const Carrier carrier : {Carrier::kPmem, Carrier::kIvshmem}) {
     for (const SampleDomain& domain : std::vector<SampleDomain>{
