@@ -94,6 +94,8 @@ def test_a_real_time_guest_gets_a_clock_after_a_restore_and_switches_off_after_a
     guest.save_and_restore()
     guest.start_agent()
     guest.save_and_restore()
+    guest.shell.sh("(sync /dev/pmem0 && touch /run/flushed) >/dev/null 2>&1 &")  # As `parted -l` does.
+    wait_for(lambda: guest.shell.attempt("test -e /run/flushed")[1] == 0, 30, "end of a flush")
     for command in ("power-off", "power-off --reboot"):  # They act only at the end of a shutdown.
         assert guest.shell.attempt(f"/usr/libexec/cotime/{command}")[1] == 2
     guest.end("systemctl poweroff")
