@@ -220,7 +220,8 @@ Finding check_application(const json& guest, bool excused) {
     return {"application", kBroken,
             "the agent is of another release. Running applications read on, but one that starts now cannot "
             "open the clock",
-            "Finish the upgrade: reboot, or restart cotime-guest and then each application."};
+            "Finish the upgrade: reboot, or run /usr/libexec/cotime/finish-upgrade and restart each "
+            "application."};
   }
   if (guest.contains("page_problem")) {
     return {"application", excused ? kAffected : kBroken, guest.at("page_problem"),

@@ -21,7 +21,7 @@ void give_way_to_kept_release(char** argv) {
   if (::isatty(STDERR_FILENO) != 0) {
     std::cerr
         << "cotime: the earlier release still serves, and this is its tool. To finish the upgrade, reboot, "
-           "or restart cotime-guest and then each application.\n";
+           "or run /usr/libexec/cotime/finish-upgrade and restart each application.\n";
   }
   ::execv(kKept, argv);
   cotime::throw_errno("cannot run the earlier release's tool");

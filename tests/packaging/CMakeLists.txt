@@ -15,6 +15,9 @@ cotime_check(build_packages "build;long" PROCESSORS 12
 cotime_check(build_packages_0.5.0 "build;long" PROCESSORS 10
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release ba1bd4e ${PROJECT_BINARY_DIR}/packages-0.5.0
   PROPERTIES FIXTURES_SETUP old_packages SKIP_RETURN_CODE 77)
+cotime_check(build_packages_0.6.0 "build;long" PROCESSORS 10
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release b732e95c ${PROJECT_BINARY_DIR}/packages-0.6.0
+  PROPERTIES FIXTURES_SETUP last_packages SKIP_RETURN_CODE 77)
 
 cotime_pytest(provision system PROCESSORS 1)
 cotime_pytest(attach system PROCESSORS 1)
@@ -31,7 +34,11 @@ endforeach()
 foreach(name IN ITEMS carriers moves real_time vcpus release_upgrade kept_release operator)
   cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages)
 endforeach()
-set_property(TEST packaging_release_upgrade packaging_kept_release APPEND PROPERTY FIXTURES_REQUIRED old_packages)
+cotime_pytest(guide_steps long PROCESSORS 2 FIXTURES_REQUIRED packages)
+set_property(TEST packaging_release_upgrade packaging_kept_release packaging_guide_steps
+  APPEND PROPERTY FIXTURES_REQUIRED old_packages)
+cotime_pytest(last_release long PROCESSORS 4 FIXTURES_REQUIRED packages)
+set_property(TEST packaging_last_release APPEND PROPERTY FIXTURES_REQUIRED last_packages)
 cotime_pytest(mixed_releases "live;long" PROCESSORS 4 FIXTURES_REQUIRED packages)
 set_property(TEST packaging_mixed_releases APPEND PROPERTY FIXTURES_REQUIRED old_packages)
 cotime_pytest(mixed_readers long PROCESSORS 2 FIXTURES_REQUIRED packages)
@@ -42,7 +49,7 @@ cotime_pytest(priorities long PROCESSORS 4 FIXTURES_REQUIRED packages)
 
 # CTest starts the test of highest cost first. These take minutes and must wait for the packages, so a run would
 # otherwise end with them alone.
-set_tests_properties(packaging_release_upgrade packaging_kept_release PROPERTIES COST 2000)
-set_tests_properties(packaging_priorities PROPERTIES COST 1500)
+set_tests_properties(packaging_release_upgrade packaging_kept_release packaging_last_release PROPERTIES COST 2000)
+set_tests_properties(packaging_priorities packaging_guide_steps PROPERTIES COST 1500)
 set_tests_properties(packaging_carriers packaging_host_boot packaging_mixed_releases packaging_moves
   packaging_real_time packaging_units PROPERTIES COST 500)

@@ -47,7 +47,8 @@ class Image:
             self.merge(extract_packages(folder / "packages", *packages))
         if kernel == REAL_TIME_KERNEL:  # For mount-region. Busybox has its other tools.
             self.copy("usr/bin/flock")
-            self.copy("usr/share/cotime/region.img", source=folder / "packages")
+            if packages:
+                self.copy("usr/share/cotime/region.img", source=folder / "packages")
         shutil.copy(WITNESS, self.root / "usr/bin")
         for name, text in FILES.items():
             self.write(name, text)

@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 
-from image import PACKAGE_NAMES, Image
+from image import PACKAGE_NAMES, STOCK_KERNEL, Image
 from libvirt_host import LIBVIRT, LibvirtHost, domain
 from releases import RELEASES, assert_undisturbed, needs_old_packages
 from rig import LIBRARIES, WITH_BINDING, cotime, extract_packages, run, unpack, wait_for
@@ -26,8 +26,8 @@ TOOLS = ("dpkg", "dpkg-deb", "dpkg-query", "dpkg-split", "dpkg-trigger", "deb-sy
 LIST_MODULES = "import cotime, sys; print(*(vars(each).get('__file__') for each in sys.modules.values()))"
 
 
-def image_with_dpkg(folder, names):
-    image = Image(folder, packages=())
+def image_with_dpkg(folder, names, kernel=STOCK_KERNEL):
+    image = Image(folder, packages=(), kernel=kernel)
     image.copy(*(f"usr/bin/{name}" for name in TOOLS),
                "sbin/ldconfig", "etc/ld.so.conf", "etc/ld.so.conf.d", "usr/share/dpkg",
                f"{LIBRARIES}/perl-base")
@@ -108,7 +108,7 @@ class Plant:
     def finish_upgrade(self):
         saved = self.in_guest("calibration save")
         logged = self.in_guest("events --last 0")
-        self.vm.sh("systemctl restart cotime-guest")
+        self.vm.sh("/usr/libexec/cotime/finish-upgrade")
         self.assert_runs("guest", "new")
         self.await_margin()
         assert "chrony" in self.in_guest("status")
@@ -139,7 +139,7 @@ class Plant:
 
 
 @pytest.mark.parametrize("order", [("host", "guest"), ("guest", "host")], ids="_then_".join)
-def test_an_application_notices_nothing_until_the_operator_restarts_the_agent(order, start, shared):
+def test_an_application_notices_nothing_until_the_operator_finishes_the_upgrade(order, start, shared):
     plant = Plant(start, shared)
     steps = {"host": plant.install_on_host, "guest": plant.install_in_guest}
     note_if_synced_is_not_judged()
