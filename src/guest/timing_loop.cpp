@@ -38,13 +38,14 @@ std::optional<records::GuestReport> earlier_counts(const Link& link, const clock
 }
 
 // An agent of release 0.5.0 leaves a consent lying for a while after it has used it, in the region and on its
-// page. So one counts only if that agent was still waiting for it.
+// page. So one counts only if that agent was still waiting for it, or for the exchange that would tell.
 void take_over_consent(transport::GuestRegion& region, clock::Publisher& writer) {
   const transport::UnplugGuard guard;
   const auto last = region.report.read();
   if (!last || last->consent_keeper == last->agent_id) return;
   region.consent.store({});  // It never clears this, so the host's word alone decides.
-  if (last->sync.needs_new_epoch == 0) {
+  const bool could_not_tell = last->error == kUnbounded && is_vouched(last->vouching.pauses);
+  if (last->sync.needs_new_epoch == 0 && !could_not_tell) {
     region.host_status.consented_timescale.store(0, std::memory_order_relaxed);
   } else if (last->epoch == writer.earlier_consent()) {
     writer.permit({.clock = true});

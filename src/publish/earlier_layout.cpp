@@ -14,7 +14,9 @@ struct Header {
   std::uint64_t magic;
   std::uint64_t version;
   BootId boot;
-  std::array<std::uint64_t, 3> other;
+  std::uint64_t inode;
+  std::uint64_t tick_scale;
+  std::uint64_t plain_scale;
   std::uint64_t counter_file;
 };
 
@@ -70,6 +72,14 @@ std::optional<Reach> end_earlier_page(const platform::Descriptor& page, const Pa
   std::optional<Reach> reach = reach_of_entry(page, kEntriesAt, head / 4 % kEntries);
   if (!reach || header.counter_file != ours.counter_file) return std::nullopt;
   reach->consented = holds_a_consent(page);
+  struct {
+    Line target;
+    Line slew;
+    std::array<std::uint64_t, 11> between;
+    Markers markers;
+  } entry{};
+  if (read_at(page, kEntriesAt + static_cast<off_t>(head / 4 % kEntries * sizeof(EntryWords)), entry))
+    reach->course = {{.target = entry.target, .slew = entry.slew}, entry.markers, header.tick_scale};
   return reach;
 }
 

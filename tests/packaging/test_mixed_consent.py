@@ -135,6 +135,29 @@ def test_an_upgrade_keeps_the_consent_of_a_guest_that_waits(plant, programs):
     assert guest.steps_back_when_the_daemon_returns()
 
 
+@pytest.mark.parametrize("in_guest", [False, True])
+def test_an_upgrade_keeps_a_consent_whose_need_the_old_agent_could_not_yet_tell(plant, programs, in_guest):
+    guest = Guest(plant, programs, "old")
+    plant.kill(plant.daemon)
+    guest.counter.jump(1000 * SECOND)
+    guest.await_rounds()
+    guest.lose_evidence()
+    assert not guest.status()["needs_new_epoch"]
+    guest.consent("old", expect=3, in_guest=in_guest)
+    guest.run_agent("new")
+    assert guest.steps_back_when_the_daemon_returns()
+
+
+def test_an_upgrade_goes_on_from_where_the_old_readers_have_got(plant, programs):
+    guest = Guest(plant, programs, "old")
+    plant.kill(plant.daemon)
+    guest.lose()
+    guest.counter.jump(100 * SECOND)  # Time passes.
+    before = guest.ask("now")["time_ns"]
+    guest.run_agent("new")
+    assert 0 <= guest.ask("now")["time_ns"] - before < 50 * SECOND
+
+
 def with_a_standing_consent(plant, programs):
     guest = Guest(plant, programs, "new")
     guest.wait_in_an_outage()

@@ -67,12 +67,12 @@ def test_it_loses_its_bound_and_never_goes_back(host, stop, roots, start, region
     old = Application(roots["old"], page)
     wait_for(lambda: old.now().status == SYNCED, 20, "SYNCED")
     assert "Finish the upgrade" in tool("new", "doctor", "--clock", page, expect=1).stdout
-    last = old.now()
     getattr(agent, stop)()
     agent.wait()
+    last = old.now()
     agent = launch_agent("new", "press", *counter.flags)
     new = Application(roots["new"], page)
-    assert new.now().time_ns >= last.time_ns - SECOND // 4, "it goes on from the old agent's last round"
+    assert new.now().time_ns >= last.time_ns
     for size in (0, -5 * SECOND, 5 * SECOND):
         wait_for(lambda: new.now().status == SYNCED, 20, "SYNCED")
         for _ in range(50):
