@@ -22,7 +22,7 @@ Unplugging does not revoke a mapping, the absent device reads as zeros, and the 
 it comes to another thread at no particular time. Instead the proof is in the memory: the host status has a fixed pattern that neither
 zeros nor ones match, and the timing thread loads the header before each round. The test stops the agent, swaps both devices for
 foreign ones at the same addresses, and continues it: no byte changed, no reading had a bound, and a new plug gave SYNCED in 0.9 s.
-What is left is an agent that is stopped inside one round for the whole of an unplug and a plug. No check in user space can close that.
+That left an agent that is stopped inside one round for the whole of an unplug and a plug. We thought that no check in user space could close that, but [a timer does](bugs/agent-writes-into-another-device.md).
 
 ## A device that comes late
 

@@ -15,4 +15,6 @@ An upgrade did keep every word for the present timescale, and so [brought used o
 **With the [ceiling](../ceiling.md),** the page has another layout, and the new agent reads only the time from an earlier one. So a consent that was given in the guest ends at the upgrade. One from the host lies in the region, and stands.
 
 **Closed** for a guest that waits under 0.5.0's agent: the new one [reads the consent from that page](../consent.md#a-file-of-its-own). See `test_an_upgrade_keeps_a_consent_that_was_given_in_the_guest`.
-One that the old agent did not yet know that it needed looks like a used one, and still ends at the upgrade.
+
+**Closed** too for one that the old agent could not yet know that it needed. We had thought that it looks like a used one. But a clock that has just been set has a bound, if anybody vouches for it, and one that waits for the daemon after a marker has none.
+So a consent also counts if that agent's last report is vouched for and has no bound. In a guest that nobody vouches for, the two still look alike, and the consent ends. See `test_an_upgrade_keeps_a_consent_whose_need_the_old_agent_could_not_yet_tell`.

@@ -18,7 +18,7 @@ Linux cannot scan for one device alone, so these were weighed for that last case
 | **Run the unit before udev's rules and ordinary units, when nothing has been removed yet** | Chosen |
 | **Rescan only if every device that the kernel's log names is still there** | Chosen too, for a package that is installed later, or an initrd that removes a device |
 
-The second costs something. If such a guest was also restored before its driver was loaded, it has no clock until it is rebooted. The unit fails and says so. It does the same if the log no longer reaches back to the boot.
+**Open.** The second costs something. If such a guest was also restored before its driver was loaded, it has no clock until it is rebooted. The unit fails and says so. It does the same if the log no longer reaches back to the boot.
 
 **Tests.** `test_removed_devices_stay_away_and_disks_are_flushed_before_a_dead_one_is_passed_over` in tests/packaging/test_other_devices.py, and `test_a_removed_device_stays_away_after_a_restore` in test_real_time_limits.py.
-test_dead_device.py has `test_a_boot_that_is_restored_before_the_driver_gets_a_clock_and_keeps_a_device_removed` and `test_a_package_that_comes_later_asks_for_a_reboot_rather_than_bring_a_device_back`.
+test_dead_device.py has `test_a_boot_that_is_restored_before_the_driver_gets_a_clock_and_keeps_a_device_removed` and `test_a_package_that_comes_later_asks_for_a_reboot_rather_than_bring_a_device_back`, whose last check is expected to fail.

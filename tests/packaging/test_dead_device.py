@@ -3,6 +3,7 @@
 import json
 
 from image import REAL_TIME_KERNEL, STOCK_KERNEL, Image
+from known_bug import known_bug, the_bug
 from rig import wait_for
 from vm import WORKING_BOUND_NS
 
@@ -79,6 +80,7 @@ def test_a_boot_that_is_restored_before_the_driver_gets_a_clock_and_keeps_a_devi
     guest.shell.sh(f"test ! -e {UNWANTED}")
 
 
+@known_bug("rescan-brings-back-removed-devices")
 def test_a_package_that_comes_later_asks_for_a_reboot_rather_than_bring_a_device_back(power_on, shared):
     guest = Guest(power_on, shared, STOCK_KERNEL, "modprobe.blacklist=virtio_pmem")
     guest.shell.sh(f"echo 1 >{UNWANTED}/remove")
@@ -86,6 +88,8 @@ def test_a_package_that_comes_later_asks_for_a_reboot_rather_than_bring_a_device
     complaint, status = guest.shell.attempt("/usr/libexec/cotime/mount-region 2>&1")
     assert status == 1 and "Reboot" in complaint
     guest.shell.sh(f"test ! -e {UNWANTED}")
+    with the_bug():
+        assert guest.shell.attempt("systemctl start cotime-guest")[1] == 0
 
 
 def test_a_real_time_guest_gets_a_clock_after_a_restore_and_switches_off_after_another(power_on, shared):

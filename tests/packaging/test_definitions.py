@@ -167,16 +167,30 @@ def test_plugging_memory_in_is_refused_and_the_vm_lives(host, room_came):
     assert "restored" in host.virsh("domstate", "--reason", "press")
 
 
-def test_a_vm_that_0_4_0_attached_starts_and_is_named_if_memory_can_be_plugged_in(host):
+def start_as_0_4_0_attached_it(host):
     host.define("press", 128, extra=CELL + ROOM)
     host.cotime("attach", "press")
     edit(host, r"(?s)<qemu:arg value='-m'/>.*memaddr=1'/>| version=\"2\"", "")
     host.virsh("start", "press")
+
+
+def test_a_vm_that_0_4_0_attached_starts_and_is_named_if_memory_can_be_plugged_in(host):
+    start_as_0_4_0_attached_it(host)
     assert open_regions(host, "press") == ["press"]
     host.cotime("attach", "press")
     assert "if memory is plugged into it" in vms(host)["press"]["hazard"]
     host.virsh("destroy", "press")
     assert vms(host)["press"]["hazard"] is None
+
+
+@known_bug("plugged-memory-ends-an-attached-vm")
+def test_a_vm_that_0_4_0_attached_outlives_libvirtd_after_memory_was_plugged_in(host):
+    start_as_0_4_0_attached_it(host)
+    host.run("sh", "-c", "virsh attach-device press /dev/stdin; true", input=MEMORY_DEVICES[0])
+    host.restart_libvirtd()
+    host.run("sh", "-c", "virsh suspend press; true")  # It waits until libvirtd has taken the VM over.
+    with the_bug():
+        assert host.virsh("domstate", "press").strip() == "paused"
 
 
 def test_the_hook_is_quick_on_a_long_definition(host):
