@@ -28,6 +28,9 @@ constexpr std::int64_t kHeadStart = 10'000;
 // About 10 us, in which the winner of a race has moved the schedule on.
 constexpr std::uint32_t kSpinsForHolder = 256;
 
+// In ns. While the clock is untrusted its ticks may lie anywhere, so the descriptor rings this often.
+constexpr std::int64_t kGlance = 100'000'000;
+
 // Written under the hold, which orders it. Other threads read it as a hint.
 template <class T>
 class Hint {
@@ -83,6 +86,8 @@ class Cycle {
       turn.rung_for = timer != nullptr && exact && timer->answer() ? 1 : 0;
     }
     Prospect ahead = look(punctuality, tick);
+    // The timer rang only for a glance, which claim() answers.
+    if (turn.rung_for != 0 && ahead.paced && Nanos{ahead.left} > kNotice) ahead.aim = kNone, ahead.left = 0;
     const auto next_sleep = [&] {
       // An event loop has slept for most of the period already.
       if (turn.aim != ahead.aim)
@@ -93,6 +98,8 @@ class Cycle {
     if (const Nanos span = next_sleep(); span != Nanos::zero()) {
       if (sleep_in_slices(reader_, span, [&] { return ahead = look(punctuality, tick), next_sleep(); }))
         return COTIME_WAITING;
+      // The tick is still to come, and a loop that waits for edges needs a new one.
+      if (timer != nullptr && turn.rung_for != 0) timer->set(ahead.aim, [] { return Nanos::zero(); });
       tick = {.woke = reader_.now()};
       return -EINTR;
     }
@@ -165,6 +172,7 @@ class Cycle {
     std::int64_t left;
     std::uint32_t disruptions;  // On the cycle's timescale.
     std::uint64_t run;
+    bool paced = false;  // The aim is on the counter.
   };
 
   [[nodiscard, gnu::noinline]] cotime_reading read_on_scale(cotime_reading& woke) const {
@@ -200,12 +208,22 @@ class Cycle {
     return had_time_.get() && (now.run != run_.get() || now.on_scale.disruptions != disruptions_.get());
   }
 
+  // For the moment that is `on` after the prospect's.
+  void set_timer(TickTimer& timer, const Prospect& ahead, std::int64_t on) const {
+    timer.set(ahead.aim + on, [&] {
+      if (ahead.aim == kNone) return Nanos::zero();
+      cotime_reading woke{};
+      const std::int64_t now = ahead.paced ? ns(reader_.counter().now()) : read(woke).on_scale.time_ns;
+      return Nanos{std::min(ahead.left, ahead.aim - now) + on};
+    });
+  }
+
   // For the tick after the one that is about to be given out.
   void set_for_following(TickTimer& timer, const Prospect& ahead) const {
     if (ahead.aim == kNone) return;
     const std::int64_t on =
         (std::max<std::int64_t>(-ahead.left, 0) / parameters_.period + 1) * parameters_.period;
-    timer.set(ahead.aim + on, Nanos{ahead.left + on});
+    set_timer(timer, ahead, on);
   }
 
   // For the next return, and says how far off that is. The holder starts the schedule if it can.
@@ -216,7 +234,7 @@ class Cycle {
       move_on(ahead, tick);
       ahead = look(Punctuality::kExact, tick);
     }
-    timer.set(ahead.aim, Nanos{ahead.left});
+    set_timer(timer, ahead, ahead.paced ? std::min<std::int64_t>(kGlance - ahead.left, 0) : 0);
     return Nanos{ahead.left};
   }
 
@@ -230,8 +248,8 @@ class Cycle {
   [[nodiscard, gnu::noinline]] Prospect look(Punctuality punctuality, cotime_tick& tick) const {
     const CycleReading reading = read(tick.woke);
     const std::int64_t now = reading.on_scale.time_ns;
-    const auto prospect = [&](int result, std::int64_t aim, std::int64_t left) {
-      return Prospect{result, aim, left, reading.on_scale.disruptions, reading.run};
+    const auto prospect = [&](int result, std::int64_t aim, std::int64_t left, bool paced = false) {
+      return Prospect{result, aim, left, reading.on_scale.disruptions, reading.run, paced};
     };
     const Prospect at_once = prospect(COTIME_UNTRUSTED, kNone, 0);
     const std::int64_t period = parameters_.period;
@@ -255,7 +273,7 @@ class Cycle {
       }
       const std::int64_t left = paced - ns(reader_.counter().now());
       if (left > period) return at_once;  // The counter has jumped back.
-      return prospect(left > 0 ? int{COTIME_WAITING} : COTIME_UNTRUSTED, paced, left);
+      return prospect(left > 0 ? int{COTIME_WAITING} : COTIME_UNTRUSTED, paced, left, true);
     }
     const std::int64_t next = next_.get();
     if (next == kNone) return prospect(COTIME_WAITING, next, 0);

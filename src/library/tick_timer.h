@@ -21,8 +21,9 @@ class TickTimer {
   [[nodiscard]] bool answer() {
     if (!hold_.try_take()) return false;
     const RawTime now = reader_.counter().now();
-    const bool rang = due_ && now >= *due_;
-    if (rang) answers_.learn(now - *due_, now);
+    const bool is_due = due_ && now >= *due_;
+    if (is_due) answers_.learn(now - *due_, now);
+    const bool rang = is_due || (due_ && timer_.has_rung());  // Its clock may be faster than the counter.
     due_.reset();
     aim_.store(kNoAim, std::memory_order_relaxed);
     hold_.release();
@@ -33,20 +34,30 @@ class TickTimer {
     return aim_.load(std::memory_order_relaxed) == aim;
   }
 
-  // For a tick that is `left` away. `aim` names it, so that a spin sets the timer only once.
-  void set(std::int64_t aim, Nanos left) {
+  // For a tick that is `time_left()` away. `aim` names it, so that a spin sets the timer only once. The time
+  // is absolute, since the thread may lose its CPU at any point.
+  template <class TimeLeft>
+  void set(std::int64_t aim, TimeLeft time_left) {
     if (is_set_for(aim) || !hold_.try_take()) return;
     aim_.store(aim, std::memory_order_relaxed);
-    const RawTime now = reader_.counter().now();
-    const Nanos span = left - left / kSteering - answers_.lead(period_, Punctuality::kExact, now);
-    due_ = now + span;
-    static_cast<void>(timer_.set(span));  // It fails only if the program has closed the descriptor.
+    Nanos rings_at{};
+    for (int tries = 0; tries < kTries; ++tries) {
+      const RawTime now = reader_.counter().now();
+      const Nanos left = time_left();
+      const Nanos span = left - left / kSteering - answers_.lead(period_, Punctuality::kExact, now);
+      due_ = now + span;
+      rings_at = read_clock(CLOCK_BOOTTIME) + span;
+      if (reader_.counter().now() - now < kShortestSleep) break;
+    }
+    // It fails only if the program has closed the descriptor.
+    static_cast<void>(timer_.set(rings_at, TFD_TIMER_ABSTIME));
     hold_.release();
   }
 
  private:
   // The timer's clock may run slow by one part in this, by adjtimex's frequency and adjtime together.
   static constexpr int kSteering = 1000;
+  static constexpr int kTries = 3;
   static constexpr std::int64_t kNoAim = INT64_MAX;
 
   const Reader& reader_;

@@ -28,6 +28,12 @@ class Timer {
     return ::timerfd_settime(file_.get(), flags, &once, nullptr) == 0 ? 0 : -errno;
   }
 
+  [[nodiscard]] bool has_rung() const {
+    itimerspec left{};
+    return ::timerfd_gettime(file_.get(), &left) == 0 && left.it_value.tv_sec == 0 &&
+           left.it_value.tv_nsec == 0;
+  }
+
  private:
   platform::Descriptor file_;
 };

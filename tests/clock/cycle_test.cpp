@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
@@ -14,13 +15,15 @@
 #include "clock/rig.h"
 
 namespace {
-// Runs once, where a thread that has set a timer may lose its CPU.
+// Each runs once, where a thread that sets a timer may lose its CPU.
 constinit thread_local const std::function<void()>* after_setting_a_timer = nullptr;
+constinit thread_local const std::function<void()>* before_setting_a_timer = nullptr;
 }  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.
 extern "C" [[gnu::visibility("default")]] int timerfd_settime(int timer, int flags, const itimerspec* when,
                                                               itimerspec* old) noexcept {
+  if (const auto* const event = std::exchange(before_setting_a_timer, nullptr)) (*event)();
   const auto result = static_cast<int>(::syscall(SYS_timerfd_settime, timer, flags, when, old));
   if (const auto* const event = std::exchange(after_setting_a_timer, nullptr)) (*event)();
   return result;
@@ -364,11 +367,13 @@ struct CycleInALoop : Cycle {
     cycle = open_cycle(clock, 1h, 0h, 1us);
   }
 
-  [[nodiscard]] std::int64_t minutes_to_ring() const {
+  [[nodiscard]] Nanos time_to_ring() const {
     itimerspec left{};
     EXPECT_EQ(::timerfd_gettime(cotime_cycle_fd(cycle.get()), &left), 0);
-    return (left.it_value.tv_sec + 59) / 60;
+    return left.it_value.tv_sec * 1s + Nanos{left.it_value.tv_nsec};
   }
+
+  [[nodiscard]] std::int64_t minutes_to_ring() const { return (time_to_ring() / 1s + 59) / 60; }
 
   void advance_to(Nanos time) { rig.advance(time - Nanos{now(clock).time_ns}); }
 
@@ -390,11 +395,11 @@ TEST_F(CycleInALoop, RingsBeforeEachTickWhoeverTookTheLast) {
   EXPECT_EQ(minutes_to_ring(), 15);
 }
 
-TEST_F(CycleInALoop, RingsOnceAPeriodWhileUntrustedAndHoldsUpNoLoopAfterwards) {
+TEST_F(CycleInALoop, RingsOftenWhileUntrustedAndHoldsUpNoLoopAfterwards) {
   ASSERT_EQ(minutes_to_ring(), 40);
   rig.mark();
   EXPECT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
-  EXPECT_EQ(minutes_to_ring(), 60);
+  EXPECT_LE(time_to_ring(), 100ms);
   ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
   for (int round = 0; round < 2; ++round, rig.advance(2ms)) rig.resync();
   rig.advance(1h);
@@ -402,6 +407,53 @@ TEST_F(CycleInALoop, RingsOnceAPeriodWhileUntrustedAndHoldsUpNoLoopAfterwards) {
   EXPECT_EQ(tick.deadline_ns, 0);
   EXPECT_EQ(minutes_to_ring(), 40);
   advance_to(12h);
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_ON_TIME);
+}
+
+TEST_F(CycleInALoop, HoldsUpNoLoopWhoseTimerIsFasterThanTheCounter) {
+  ASSERT_EQ(minutes_to_ring(), 40);
+  rig.mark();
+  ASSERT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  for (int round = 0; round < 2; ++round, rig.advance(2ms)) rig.resync();
+  pollfd bell{cotime_cycle_fd(cycle.get()), POLLIN, 0};
+  const itimerspec at_once{.it_value = to_timespec(1ns)};
+  ASSERT_EQ(::timerfd_settime(bell.fd, 0, &at_once, nullptr), 0);
+  ASSERT_EQ(::poll(&bell, 1, 10'000), 1);
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
+}
+
+TEST_F(CycleInALoop, RingsInTimeThoughTheThreadLostItsCpuAsItSetTheTimer) {
+  const std::function<void()> stall = [] { std::this_thread::sleep_for(50ms); };
+  before_setting_a_timer = &stall;
+  EXPECT_LE(time_to_ring(), Nanos{40min} * 999 / 1000 - 50ms);
+}
+
+TEST_F(CycleInALoop, GivesANewEdgeAfterASignal) {
+  const platform::Descriptor poller(::epoll_create1(0));
+  epoll_event event{.events = EPOLLIN | EPOLLET};
+  advance_to(11h - 900us);
+  ASSERT_EQ(::epoll_ctl(poller.get(), EPOLL_CTL_ADD, cotime_cycle_fd(cycle.get()), &event), 0);
+  ASSERT_EQ(::epoll_wait(poller.get(), &event, 1, 10'000), 1);
+  std::jthread([&] { EXPECT_EQ(step_or_sleep(cycle, tick), -EINTR); }).join();
+  EXPECT_EQ(::epoll_wait(poller.get(), &event, 1, 10'000), 1);
+}
+
+TEST(CycleAtBoot, RingsForTheFirstTickAfterTheClockIsSet) {
+  Rig rig;
+  const Handle clock = rig.open();
+  const OpenCycle cycle = open_cycle(clock, 1h, 0h, 1us);
+  pollfd bell{cotime_cycle_fd(cycle.get()), POLLIN, 0};
+  cotime_tick tick{};
+  for (int glance = 0; glance < 3; ++glance) {
+    rig.advance(100ms);
+    if (glance == 2) rig.set(HostTime{10h - 20ms});
+    ASSERT_EQ(::poll(&bell, 1, 10'000), 1);
+    ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
+    EXPECT_EQ(tick.deadline_ns, 0);
+  }
+  ASSERT_EQ(::poll(&bell, 1, 10'000), 1);
+  rig.advance(10h - Nanos{now(clock).time_ns});
   EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_ON_TIME);
 }
 
