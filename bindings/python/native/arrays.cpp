@@ -74,7 +74,8 @@ PyObject* fill(PyObject* self, PyObject* arguments,
     return PyErr_Format(PyExc_ValueError, "there is room for %zu readings, not %zu", results.items().size(),
                         count);
   const auto run = [&](Opened* handle) {
-    return count > 0 ? call(handle, given.items().data(), count, results.items().data()) : 0;
+    const bool takes_a_pair = std::is_same_v<Opened, cotime_bridge>;
+    return count > 0 || takes_a_pair ? call(handle, given.items().data(), count, results.items().data()) : 0;
   };
   const auto handle = Holder<std::shared_ptr<Opened>>::of(self);
   // It is the interpreter that keeps a bridge to one thread at a time.

@@ -14,6 +14,16 @@ def truth():
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
 
 
+def test_a_bridge_takes_a_pair_in_a_call_with_no_stamps(clock):
+    with clock.bridge(time.CLOCK_MONOTONIC_RAW, limit_ppm=100_000) as bridge:
+        time.sleep(0.1)
+        stamp = truth()
+        assert bridge.from_kernel_into(array.array("q"), bytearray()) == 0
+        from_pair = truth() - stamp
+        time.sleep(0.1)
+        assert bridge.from_kernel(stamp).error_ns < from_pair + 1_000_000
+
+
 def test_a_bridge_converts_an_array_and_outlives_its_clock(clock):
     with cotime.Clock() as other:
         bridge = other.bridge(time.CLOCK_MONOTONIC_RAW, limit_ppm=1)
