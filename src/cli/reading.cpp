@@ -9,9 +9,18 @@
 
 #include "base/errors.h"
 #include "cli/text.h"
+#include "clock/page.h"
 #include "monitor/describe.h"
 
 namespace cotime::cli {
+namespace {
+
+bool has_had_an_agent(const std::filesystem::path& page) {
+  std::error_code unknown;
+  return std::filesystem::exists(clock::beside(page, ".lock"), unknown);
+}
+
+}  // namespace
 
 OpenClock open_clock(const std::filesystem::path& page) {
   cotime_clock* opened = nullptr;
@@ -51,9 +60,10 @@ std::string wait_until_synced(const std::filesystem::path& page, double margin_s
   OpenClock clock(nullptr, cotime_close);
   const auto lacking = [&]() -> std::string {
     if (cotime_clock* opened = nullptr; !clock) {
-      // An agent that starts will replace a page of another boot or release, but no other file.
+      // An agent that starts will replace its page, though that is cut, or of another boot or release.
       const int result = cotime_open(page.c_str(), &opened);
-      if (result != 0 && result != -EINVAL) return page.string() + ": " + cotime_strerror(result);
+      if (result != 0 && (result != -EINVAL || has_had_an_agent(page)))
+        return page.string() + ": " + cotime_strerror(result);
       clock = result == 0 ? OpenClock(opened, cotime_close) : open_clock(page);
     }
     const std::int64_t until = cotime_synced_until(clock.get());

@@ -1,5 +1,7 @@
 """`cotime wait`."""
 
+import os
+
 import pytest
 from rig import PREFIX, cotime
 
@@ -13,6 +15,16 @@ def test_it_waits_for_the_page_and_then_for_synced(plant):
         "synced": False, "cause": "the clock is UNSYNCED"}
     assert waiting.poll() is None
     plant.start_daemon()
+    assert waiting.wait(60) == 0
+
+
+@pytest.mark.parametrize("size", [0, 100])
+def test_it_waits_for_the_agent_to_replace_a_page_that_is_cut(press, size):
+    press.kill(press.agents["press"])
+    os.truncate(press.clock("press"), size)
+    waiting = press.start(PREFIX / "bin/cotime", "wait", "--clock", press.clock("press"))
+    assert "not a clock page" in press.in_guest("press", "wait", "--timeout", 0.1, expect=1)["cause"]
+    press.start_agent("press")
     assert waiting.wait(60) == 0
 
 
