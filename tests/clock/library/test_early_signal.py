@@ -10,6 +10,7 @@ import time
 
 import pytest
 from cotime import UNBOUNDED, Clock, Outcome
+from known_bug import known_bug, the_bug
 
 WAIT_NS = 2 * 10**9
 
@@ -96,6 +97,20 @@ def test_an_early_handler_leaves_the_wake_up_descriptor_as_the_program_meant_it(
         assert as_meant
         [told] = select.select([heard, overheard], [], [], 0)[0]
         assert os.read(told, 10) == bytes([signal.SIGALRM])
+
+
+@known_bug("python-handler-is-told-of-the-pipe")
+def test_an_early_handler_is_told_of_the_programs_own_wake_up_descriptor(clock, pipes):
+    (_, own), _ = pipes
+    told = []
+    signal.signal(signal.SIGALRM, lambda *_: told.append(signal.set_wakeup_fd(own)))
+    signal.set_wakeup_fd(own)
+    for i in range(20_000):
+        signal.setitimer(signal.ITIMER_REAL, (1 + i % 30) * 1e-6)
+        while len(told) == i:
+            clock.wait_until(clock.now().time_ns, 0, UNBOUNDED)
+        with the_bug():
+            assert told[-1] == own
 
 
 if __name__ == "__main__":
