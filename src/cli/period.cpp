@@ -1,9 +1,12 @@
 #include "cli/period.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <chrono>
 #include <ctime>
+#include <locale>
 #include <optional>
 #include <regex>
 #include <string_view>
@@ -16,12 +19,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::size_t kLongestText = 64;
+
 std::optional<Nanos> parse_span(const std::string& text) {
   std::smatch parts;
-  if (!std::regex_match(text, parts, std::regex(R"((\d{1,4}) ?([smhd]))"))) return std::nullopt;
+  if (!std::regex_match(text, parts, std::regex(R"((\d{1,9}) ?([smhd]))"))) return std::nullopt;
   constexpr std::array<Nanos, 4> kUnits{1s, 1min, 1h, 24h};
-  return std::stoi(parts[1]) * kUnits.at(std::string_view("smhd").find(parts.str(2)));
+  constexpr Nanos kLongest = 9999 * 24h;
+  const Nanos unit = kUnits.at(std::string_view("smhd").find(parts.str(2)));
+  const int count = std::stoi(parts[1]);
+  return count <= kLongest / unit ? std::optional{count * unit} : std::nullopt;
 }
+
+// strptime() takes up to 99 hours, and so the end of a range such as 06:00-14:00.
+bool is_zone(std::chrono::seconds offset) { return offset >= -12h && offset <= 14h && offset % 15min == 0s; }
 
 // Without a date, the result is on the first day of 1970.
 std::optional<Nanos> parse_as(const std::string& text, const std::string& format) {
@@ -31,24 +42,32 @@ std::optional<Nanos> parse_as(const std::string& text, const std::string& format
   fields.tm_mday = 1;
   fields.tm_year = kYearOf1970;
   const char* rest = ::strptime(text.c_str(), format.c_str(), &fields);
-  if (rest == nullptr || *rest != '\0' || fields.tm_year < kYearOf1970 || fields.tm_year > kLastYear)
+  if (rest == nullptr || *rest != '\0' || fields.tm_year < kYearOf1970 || fields.tm_year > kLastYear ||
+      !is_zone(std::chrono::seconds{fields.tm_gmtoff}))
     return std::nullopt;
   const auto [zone, day] = std::pair{fields.tm_gmtoff, fields.tm_mday};
   const std::chrono::seconds moment{::timegm(&fields) - zone};
   return fields.tm_mday == day ? std::optional{moment} : std::nullopt;  // The 30th of February has moved on.
 }
 
+// A night shift looks just like a time in a zone west of Greenwich.
+void say_if_like_a_range(const std::string& text, Nanos moment) {
+  if (!std::regex_match(text.substr(0, kLongestText), std::regex(R"( *[\d:]+ *-[\d:]+ *)"))) return;
+  fmt::print(stderr, "cotime: \"{}\" is one time with its zone, {}; for a range, give --since and --until\n",
+             text, utc_text(moment.count(), 0));
+}
+
 // Of a day, minute or second that has begun, only the part up to now is meant.
 Nanos end_of(const std::string& text, Nanos now) {
   const Nanos last = parse_moment(text, now, End::kLast);
+  say_if_like_a_range(text, parse_moment(text, now));
   return parse_moment(text, now) <= now ? std::min(last, now) : last;
 }
 
 }  // namespace
 
 Nanos parse_moment(const std::string& text, Nanos now, End end) {
-  constexpr std::size_t kLongest = 64;
-  std::string whole = text.substr(0, kLongest);
+  std::string whole = text.substr(0, kLongestText);
   // A time is printed and typed cut short, so as an end it takes in all that would be written alike.
   const auto rest_of = [end](Nanos unit) { return end == End::kLast ? unit - 1ns : 0ns; };
   Nanos fraction = rest_of(1s);
@@ -58,10 +77,12 @@ Nanos parse_moment(const std::string& text, Nanos now, End end) {
     whole = decimals.format("$`$1$'");
   }
   if (const auto span = parse_span(whole)) return now - *span;
+  std::ranges::transform(whole, whole.begin(),
+                         [](char each) { return std::toupper(each, std::locale::classic()); });
   if (const auto date = parse_as(whole, " %F ")) return *date + rest_of(24h);
   for (const std::string time : {"%R ", "%T ", "%R %z ", "%T %z ", "%R UTC", "%T UTC"}) {
     const Nanos rest = time.starts_with("%R") ? rest_of(1min) : fraction;
-    for (const char* date : {" %F ", " %FT"}) {
+    for (const char* date : {" %F ", " %FT", " %a %F "}) {
       if (const auto moment = parse_as(whole, date + time)) return *moment + rest;
     }
     if (const auto moment = parse_as(whole, time)) return now - (now - *moment) % 24h + rest;
@@ -82,6 +103,7 @@ Period around(const std::string& text, Nanos now) {
 Period period_of(const Command& command, const std::string& since, const std::string& until, Nanos now,
                  Period period) {
   if (command.given("--since")) period.since = parse_moment(since, now);
+  say_if_like_a_range(since, period.since);
   if (command.given("--until")) period.until = end_of(until, now);
   if (period.since > period.until)
     throw BadInput("the period would start at " + utc_text(period.since.count(), 0) + ", after its end at " +

@@ -24,7 +24,11 @@ TEST(Period, TakesDatesAndSpans) {
   EXPECT_EQ(parsed("2026-12-31"), "2026-12-31T00:00:00Z");
   EXPECT_EQ(parsed("2026-12-31 03:12"), "2026-12-31T03:12:00Z");
   EXPECT_EQ(parsed("2026-12-31T03:12:09-0500"), "2026-12-31T08:12:09Z");
-  EXPECT_EQ(parsed("2026-12-31T03:12:09.125Z"), "2026-12-31T03:12:09Z");  // As `cotime events` prints it.
+  EXPECT_EQ(parsed("2026-12-31T03:12:09.125Z"), "2026-12-31T03:12:09Z");     // As `cotime events` prints it.
+  EXPECT_EQ(parsed("Thu 2026-12-31 03:12:09 UTC"), "2026-12-31T03:12:09Z");  // As systemd does.
+  EXPECT_EQ(parsed("2026-12-31t03:12z"), "2026-12-31T03:12:00Z");
+  EXPECT_EQ(parsed("2026-12-31 08:57+05:45"), "2026-12-31T03:12:00Z");
+  EXPECT_EQ(parsed("86400s"), "2027-01-04T10:00:00Z");
   EXPECT_EQ(parsed("90m"), "2027-01-05T08:30:00Z");
 }
 
@@ -45,7 +49,8 @@ TEST(Period, AnEndTakesInAllOfItsDayOrMinuteOrSecond) {
 }
 
 TEST(Period, RefusesWhatIsNoTime) {
-  for (const char* text : {"", "soon", "25:00", "2027-02-30", "9999-01-01", "99999d", "03:12 press"})
+  for (const char* text : {"", "soon", "25:00", "2027-02-30", "9999-01-01", "99999d", "03:12 press",
+                           "06:00-14:00", "14:00-22:00", "06:00+91:00", "03:00-03:10"})
     EXPECT_THROW(parsed(text), BadInput) << text;
 }
 
