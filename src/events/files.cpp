@@ -61,7 +61,15 @@ void drop_rotated(const fs::path& folder, std::vector<std::string>& lines) try {
   return;  // They are written again.
 }
 
-void rotate(const fs::path& folder) {
+// Agents that share the folder find a file full together, and only one may rotate it. None waits for another,
+// which may be stopped. Any reader can take a lock too, so one counts only if it is a writer's.
+void rotate(const platform::Descriptor& full, const fs::path& newest) {
+  struct flock lock{.l_type = F_WRLCK};
+  if (::fcntl(full.get(), F_OFD_SETLK, &lock) != 0 && ::fcntl(full.get(), F_OFD_GETLK, &lock) == 0 &&
+      lock.l_type != F_RDLCK)
+    return;
+  if (!platform::is_same_file(platform::facts_of(full), platform::facts_of(newest))) return;
+  const fs::path folder = newest.parent_path();
   for (std::size_t age = kOlderFiles; age > 0; --age) {
     if (::rename(file_of(folder, age - 1).c_str(), file_of(folder, age).c_str()) != 0 && errno != ENOENT)
       throw_errno("cannot rotate " + file_of(folder, 0).string());
@@ -79,7 +87,7 @@ void append_to(const fs::path& newest, std::vector<std::string> lines, std::size
     if (const std::size_t size = size_of(file) + text.size();
         size > 0 && size + 1 + line.size() > most_bytes) {
       write_and_flush(file, newest, std::exchange(text, {}));
-      rotate(newest.parent_path());
+      rotate(file, newest);
       file = open_to_append(newest);
     }
     // The line break comes first, so that a line that was cut short cannot swallow the next one.

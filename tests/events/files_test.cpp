@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <latch>
 #include <thread>
 
 #include "events/incident.h"
@@ -39,6 +40,42 @@ TEST(EventFiles, StayWithinTheirBoundAndKeepTheNewestInOrder) {
   ASSERT_GT(events.size(), 380);
   int expected = written - static_cast<int>(events.size());
   for (const nlohmann::json& kept : events) ASSERT_EQ(kept.at("n"), expected++);
+}
+
+TEST(EventFiles, WritersThatFindAFileFullTogetherRotateItOnce) {
+  constexpr int kWriters = 16;
+  constexpr int kFull = 130;
+  for (int trial = 0; trial < 10; ++trial) {
+    const ScratchFolder state;
+    std::vector<std::string> lines(kFull);
+    for (int number = 0; std::string & line : lines) line = event(number++);
+    append_events(state.path(), lines, kMostBytes);
+    std::latch together(kWriters);
+    std::vector<std::jthread> writers(kWriters);
+    for (int number = kFull; std::jthread & writer : writers) {
+      writer = std::jthread([&, line = event(number++)] {
+        together.arrive_and_wait();
+        append_events(state.path(), {line}, kMostBytes);
+      });
+    }
+    writers.clear();
+    ASSERT_EQ(read_events(state.path()).size(), kFull + kWriters);
+    ASSERT_TRUE(fs::exists(state / "events.1.jsonl"));
+    ASSERT_FALSE(fs::exists(state / "events.2.jsonl"));
+  }
+}
+
+TEST(EventFiles, AFullFileIsLeftToTheWriterThatIsRotatingItButToNoReader) {
+  for (const short type : std::initializer_list<short>{F_WRLCK, F_RDLCK}) {
+    const ScratchFolder state;
+    append_events(state.path(), {event(0)}, 20'000);
+    const auto other = platform::Descriptor::open(state / "events.jsonl", O_RDWR);
+    struct flock lock{.l_type = type};
+    ASSERT_EQ(::fcntl(other.get(), F_OFD_SETLK, &lock), 0);
+    append_events(state.path(), {event(1)}, 20'000);
+    EXPECT_EQ(fs::exists(state / "events.1.jsonl"), type == F_RDLCK);
+    EXPECT_EQ(read_events(state.path()).size(), 2);
+  }
 }
 
 TEST(EventFiles, ALineThatWasCutShortCostsOnlyItself) {
