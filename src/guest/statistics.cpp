@@ -71,6 +71,19 @@ Nanos Statistics::time_passed(RawTime now, HostTime time, Disruption disruption)
   return disruption == Disruption::kNone ? by_counter : std::min(by_counter, by_clock);
 }
 
+// A clock that is held stands still, so what else the counter has seen may have passed too.
+Nanos Statistics::beyond_the_clock(RawTime now, Nanos elapsed, Disruption disruption) const {
+  if (disruption == Disruption::kNone || !ever_synced_ || published_.ceiling == Status::kUnsynced) return {};
+  return std::max(now - published_.slew.anchor - elapsed, Nanos::zero());
+}
+
+// The last agent made a new page, and ended before a round could count the loss.
+bool Statistics::inherits_a_handover() const {
+  return first_round_ && inherited_ && inherited_->status == static_cast<std::int64_t>(Status::kSynced) &&
+         published_.ceiling != Status::kUnsynced && inherited_->epoch != published_.epoch &&
+         clock::names_timescale(inherited_->epoch, published_.epoch);
+}
+
 // A marker that a new agent finds may be as old as the last round, and explains no more than it would have
 // then.
 bool Statistics::outlasts_any_marker(RawTime now) const {
@@ -132,18 +145,18 @@ Nanos Statistics::most_passed(const clock::ClockModel& next) const {
 }
 
 // A total cannot be taken back, so the share of a round that may hold a leap waits for an answer.
-void Statistics::book(Nanos total_before, const clock::ClockModel& next, bool may_have_leapt) {
+void Statistics::book(Nanos total_before, const clock::ClockModel& next, Nanos elapsed) {
   const Nanos share = report_.outside_synced - total_before;
   if (const auto time = host_time_at(next.slew.anchor)) {
-    const Nanos booked = std::exchange(report_.booked_since_paired, {}) + share;
+    const Nanos booked = std::exchange(report_.booked_since_paired, {}) + elapsed;
     const Nanos room = std::max(most_passed(next) - booked, Nanos::zero());
     report_.outside_synced += std::min(std::exchange(report_.unbooked, {}), room);
     answered_ = {next.epoch, *time};
-  } else if (may_have_leapt) {
+  } else if (elapsed > kRecovery) {
     report_.outside_synced = total_before;
     report_.unbooked += share;
   } else {
-    report_.booked_since_paired += share;
+    report_.booked_since_paired += elapsed;
   }
 }
 
@@ -177,7 +190,8 @@ void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
 }
 
 void Statistics::count_round(const clock::ClockModel& before, const clock::ClockModel& next,
-                             const records::SyncReport& diagnostics, const Circumstances& circumstances) {
+                             const records::SyncReport& diagnostics, Circumstances circumstances) {
+  circumstances.handed_over |= inherits_a_handover();
   const RawTime now = next.slew.anchor;
   const clock::Reading aged = clock::reading_at(before, now);
   const clock::Reading fresh = clock::reading_at(next, now);
@@ -195,7 +209,8 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   const bool renews = aged.status == Status::kSynced && synced_at(next, in_force);
   follow_dropouts(renews ? clock::reading_at(before, in_force) : aged, is_synced, elapsed, cause,
                   circumstances);
-  book(total_before, next, elapsed > kRecovery);
+  report_.unbooked += beyond_the_clock(now, elapsed, circumstances.disruption);
+  book(total_before, next, elapsed);
   if (inherited_ && published_.ceiling == Status::kUnsynced && fresh.status != Status::kUnsynced)
     bridge_lost_page(next, fresh.time);
   // Dropouts are dated by a clock that was right, so a step within their timescale moves none.

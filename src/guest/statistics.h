@@ -52,7 +52,7 @@ class Statistics {
 
   // `before` is the model that readers had until `next` took over.
   void count_round(const clock::ClockModel& before, const clock::ClockModel& next,
-                   const records::SyncReport& diagnostics, const Circumstances& circumstances);
+                   const records::SyncReport& diagnostics, Circumstances circumstances);
 
   // The region held another agent's report in place of this one's last: two guests have the same region.
   void note_rival();
@@ -74,11 +74,13 @@ class Statistics {
   [[nodiscard]] records::Cause cause_of_dropout(const records::SyncReport& diagnostics,
                                                 const Circumstances& circumstances, Nanos elapsed) const;
   [[nodiscard]] Nanos time_passed(RawTime now, HostTime time, clock::Disruption disruption) const;
+  [[nodiscard]] Nanos beyond_the_clock(RawTime now, Nanos elapsed, clock::Disruption disruption) const;
+  [[nodiscard]] bool inherits_a_handover() const;
   [[nodiscard]] bool outlasts_any_marker(RawTime now) const;
   [[nodiscard]] bool had_left_before(const records::Dated& marked, RawTime now) const;
   void follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, records::Cause cause,
                        const Circumstances& circumstances);
-  void book(Nanos total_before, const clock::ClockModel& next, bool may_have_leapt);
+  void book(Nanos total_before, const clock::ClockModel& next, Nanos elapsed);
   [[nodiscard]] bool is_answered() const;
   [[nodiscard]] std::optional<HostTime> host_time_at(RawTime now) const;
   [[nodiscard]] Nanos most_passed(const clock::ClockModel& next) const;

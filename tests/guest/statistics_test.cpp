@@ -67,6 +67,22 @@ TEST_F(StatisticsTest, SaysHowLongSyncedLastsAndNeverLonger) {
   EXPECT_EQ(report.synced_until, HostTime{});
 }
 
+TEST_F(StatisticsTest, BooksTheTimeForWhichAMarkerHeldTheClockWithNoDaemon) {
+  model = model_at(8s, Status::kHoldover, -8s);
+  unanswered(model_at(8s, Status::kHoldover, -8s), {.disruption = Disruption::kMarker});
+  answered(model_at(8100ms));
+  EXPECT_NEAR(ms(report.outside_synced), 8100, 1);
+}
+
+TEST_F(StatisticsTest, TheNextAgentCountsALostPageThatTheLastHadOnlyReplaced) {
+  ClockModel next = model_at(100ms);
+  next.epoch = model.epoch = clock::drawn_epoch(model.epoch, 1);
+  Statistics heir{2, report, model};
+  heir.count_round(model, next, diagnostics, {});
+  EXPECT_EQ(heir.report().lost_pages, 1U);
+  EXPECT_EQ(heir.report().all_followed, HostTime::max());
+}
+
 TEST_F(StatisticsTest, OnlyAnExchangeThatFindsTheOldLineRightConfirmsTheTimeBeforeADropout) {
   unanswered(model_at(1s, Status::kHoldover));
   EXPECT_NEAR(report.unconfirmed[1], 501, 1);
