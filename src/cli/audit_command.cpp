@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/errors.h"
+#include "cli/apart.h"
 #include "cli/causes.h"
 #include "cli/commands.h"
 #include "cli/event_logs.h"
@@ -30,22 +31,25 @@ struct AuditArguments {
 constexpr std::array kVerdicts{Verdict::kGood, Verdict::kUnknown, Verdict::kBad};
 constexpr std::size_t kListedAmongMany = 20;
 
-std::map<std::string, events::Claims> gather_claims(const Command& command, const AuditArguments& arguments,
-                                                    const events::Question& question) {
+events::History gather_claims(const Command& command, const AuditArguments& arguments,
+                              const events::Question& question) {
   if (arguments.states.size() > 1 && command.given("--regions"))
     throw BadInput("--regions belongs to one host, so give at most one --state with it");
-  std::map<std::string, events::Claims> guests;
+  events::History all;
   for (const auto& state :
        arguments.states.empty() ? std::vector<std::filesystem::path>(1) : arguments.states) {
     const Logs logs(command, arguments.subject, state);
     logs.require_found();
-    for (auto& [guest, claims] : logs.read(arguments.guest, question).claims) {
-      std::ranges::move(guests[guest], std::back_inserter(claims));
-      guests[guest] = std::move(claims);
+    events::History history = logs.read(arguments.guest, question);
+    for (auto& [guest, claims] : history.claims) {
+      std::ranges::move(all.claims[guest], std::back_inserter(claims));
+      all.claims[guest] = std::move(claims);
     }
+    std::ranges::copy(history.unknown_guests, std::back_inserter(all.unknown_guests));
   }
-  if (guests.empty()) guests[arguments.guest];
-  return guests;
+  if (all.claims.empty()) all.claims[arguments.guest];
+  all.unknown_guests = merged(std::move(all.unknown_guests));
+  return all;
 }
 
 json describe_audit(const std::vector<events::Part>& parts, std::size_t most_listed) {
@@ -94,12 +98,15 @@ int audit(const Command& command, const AuditArguments& arguments) {
   const Nanos now = utc_now();
   const events::Question question{period_of(command, arguments.since, arguments.until, now), 0, now};
   const events::Period window = question.window();
-  auto guests = gather_claims(command, arguments, question);
+  auto [lines, guests, unknown_guests] = gather_claims(command, arguments, question);
 
-  Verdict worst = Verdict::kGood;
+  Verdict worst = unknown_guests.empty() ? Verdict::kGood : Verdict::kUnknown;
   json answer{{"since_utc_ns", window.since.count()}, {"until_utc_ns", window.until.count()}};
+  answer["unknown_guests"] = json::array();
+  for (const auto& [since, until] : unknown_guests)
+    answer["unknown_guests"].push_back({{"since_utc_ns", since.count()}, {"until_utc_ns", until.count()}});
   for (auto& [guest, claims] : guests) {
-    if (window.until > now) claims.push_back({{now + Nanos{1}}, events::Claim::Rank::kExplained, "future"});
+    claims.push_back(question.future());
     const std::vector<events::Part> parts = judge(claims, window);
     const Verdict verdict = std::ranges::max(parts, {}, &events::Part::verdict).verdict;
     worst = std::max(worst, verdict);
@@ -118,8 +125,12 @@ int audit(const Command& command, const AuditArguments& arguments) {
     const json shown = printable(answer.at("guests"));
     if (guests.size() == 1 && !guests.contains(arguments.guest))
       fmt::print("Guest {}\n", shown.at(0).at("guest").get<std::string>());
-    fmt::print("{}\n{}: {}\n", guests.size() == 1 ? stretches_text(shown.at(0)) : totals_text(shown),
-               name(worst), kMeanings.at(static_cast<std::size_t>(worst)));
+    fmt::print("{}\n", guests.size() == 1 ? stretches_text(shown.at(0)) : totals_text(shown));
+    for (const auto& [since, until] : unknown_guests) {
+      fmt::print("From {} to {} the host may have had guests that its logs lack.\n",
+                 utc_text(since.count(), 3), utc_text(until.count(), 3));
+    }
+    fmt::print("{}: {}\n", name(worst), kMeanings.at(static_cast<std::size_t>(worst)));
   }
   return std::array{kExitFine, kExitCannotRun, kExitCheckFailed}.at(static_cast<std::size_t>(worst));
 }
@@ -139,7 +150,7 @@ void add_audit_command(Command& tool) {
       .option("--state", arguments.states,
               "The daemon's or agent's state folder. Give each host's to follow a VM that moved")
       .json(arguments.json)
-      .runs([command, &arguments] { return audit(command, arguments); });
+      .runs([command, &arguments] { return run_in_child([&] { return audit(command, arguments); }); });
 }
 
 }  // namespace cotime::cli

@@ -14,7 +14,7 @@ constexpr auto kAdvice = std::to_array<Advice>({
     {"marker", "the hypervisor marked a frozen or jumped counter", ""},
     {"guest_stopped", "the guest was shut down, saved or moved", ""},
     {"guest_missing",
-     "the guest's region went while no daemon ran, so it may have stopped, or may run on without one",
+     "no daemon saw the guest's region go, so it may have stopped, or may run on without one",
      "If the VM still runs, shut it down and start it."},
     {"region_deleted", "the guest has not stopped, but its region was deleted, or the daemon cannot use it",
      "Shut the VM down and start it, and keep clean-up jobs away from the folder of regions."},

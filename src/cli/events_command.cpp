@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/errors.h"
+#include "cli/apart.h"
 #include "cli/causes.h"
 #include "cli/commands.h"
 #include "cli/event_logs.h"
@@ -86,19 +87,27 @@ std::string host_events_text(const json& events) {
 }
 
 // Throws, with a line for each stretch, unless there is none.
-void require_watched(std::map<std::string, events::Claims> guests, const Period& window) {
-  if (guests.empty()) guests[""];
+void require_watched(events::History history, const events::Question& question) {
   std::string text;
-  for (auto& [guest, claims] : guests) {
-    for (const auto& [since, until] : unaccounted(std::move(claims), window)) {
-      text += fmt::format(
-          "\n  {} to {}{}{}", since == Nanos::min() ? "the beginning" : utc_text(since.count(), 3),
-          utc_text(until.count(), 3), guest.empty() ? "" : "  ", printable(guest).get<std::string>());
+  const auto add = [&](const events::Periods& gaps, const std::string& whose) {
+    for (const auto& [since, until] : gaps) {
+      text += fmt::format("\n  {} to {}{}{}",
+                          since == Nanos::min() ? "the beginning" : utc_text(since.count(), 3),
+                          utc_text(until.count(), 3), whose.empty() ? "" : "  ", whose);
     }
+  };
+  if (history.claims.empty()) history.claims[""];
+  for (auto& [guest, claims] : history.claims) {
+    claims.push_back(question.future());
+    add(unaccounted(claims, question.window()), printable(guest));
   }
-  if (!text.empty())
+  if (text.empty()) add(history.unknown_guests, "(the list of guests)");
+  if (!text.empty()) {
     throw std::runtime_error(
-        "the log cannot speak for these stretches, which nobody watched, or whose lines are lost:" + text);
+        "the log cannot speak for these stretches, which nobody watched, whose lines are lost, or which "
+        "`cotime audit` doubts for another reason:" +
+        text);
+  }
 }
 
 int show_events(const Command& command, const EventsArguments& arguments) {
@@ -130,7 +139,7 @@ int show_events(const Command& command, const EventsArguments& arguments) {
   }
   logs.require_found();
   if (arguments.utc) return kExitFine;
-  if (question.names_a_period()) require_watched(std::move(history.claims), question.window());
+  if (question.names_a_period()) require_watched(std::move(history), question);
   if (logs.is_host && !arguments.json && listed.empty()) {
     fmt::print("{}\n", question.names_a_period()
                            ? "No dropouts."
@@ -156,7 +165,7 @@ void add_events_command(Command& tool) {
       .flag("--exchanges", arguments.exchanges, "In a guest, also show the exchanges that led up to each")
       .flag("--utc", arguments.utc, "On a host, list the dropouts of UTC and TAI instead")
       .json(arguments.json)
-      .runs([command, &arguments] { return show_events(command, arguments); });
+      .runs([command, &arguments] { return run_in_child([&] { return show_events(command, arguments); }); });
 }
 
 }  // namespace cotime::cli

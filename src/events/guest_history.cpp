@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <span>
 #include <utility>
 
 #include "events/files.h"
@@ -46,17 +48,43 @@ std::string text_in(const json& event, const char* key) {
   return text.is_string() ? text.get<std::string>() : "";
 }
 
-Int128 age_of(const json& event) {
-  constexpr Nanos kUsualAge = std::chrono::seconds{1};  // Releases up to 0.5.0 did not note it.
-  return number_in(event, "age_ns").value_or(kUsualAge.count());
+// Releases up to 0.5.0 did not note a line's age, which was at most this.
+constexpr Nanos kGreatestAge = std::chrono::seconds{1};
+
+// Of the nearby lines of its epoch, the one that was logged soonest after its round shows how late this one
+// was.
+Int128 age_of(std::span<const json> events, std::size_t place) {
+  const json& event = events[place];
+  if (const auto age = number_in(event, "age_ns")) return *age;
+  const auto lag_of = [](const json& line) {
+    return number_in(line, "logged_utc_ns").value_or(0) - number_in(line, "time_ns").value_or(0);
+  };
+  constexpr std::size_t kNearby = 8;
+  Int128 age = 0;
+  for (const json& other :
+       events | std::views::drop(place - std::min(place, kNearby)) | std::views::take(2 * kNearby)) {
+    const Int128 later = lag_of(event) - lag_of(other);
+    if (number_in(other, "epoch") == number_in(event, "epoch") && later <= kGreatestAge.count())
+      age = std::max(age, later);
+  }
+  return age + kDatingError.count();
 }
 
-// A line is written after its round, and may tell of what began long before that round.
-Nanos start_of(const json& event, Int128 logged) {
+// A line may tell of what began long before its round.
+Nanos start_of(const json& event, Nanos round) {
   const auto began = number_in(event, "began_ns");
   const Int128 lead = began ? number_in(event, "time_ns").value_or(*began) - *began
                             : number_in(event, "length_ns").value_or(0);
-  return clamped(std::min(logged - age_of(event) - lead, logged));
+  return clamped(round.count() - std::max<Int128>(lead, 0));
+}
+
+// A clock that is held stands still, and so dates the start of its dropout too late. The record does not.
+Nanos recorded_start(const Claims& claims, Nanos last_synced, Nanos start) {
+  const auto dropout = std::ranges::find_if(claims, [&](const Claim& claim) {
+    return claim.rank == Claim::Rank::kDropout && claim.period.since > last_synced &&
+           claim.period.overlaps({start, start});
+  });
+  return dropout == claims.end() ? start : dropout->period.since;
 }
 
 // Such a line is dated by the wrong clock, which may have leapt. The record's own date is better.
@@ -78,47 +106,61 @@ void explain_until_synced(Claims& claims, Nanos since, const std::string& cause)
   claims.push_back({{since, until}, Claim::Rank::kExplained, cause});
 }
 
+// One guest's lines so far.
+struct Thread {
+  Nanos last_logged = Nanos::min();
+  Nanos last_round{};
+  Nanos last_return = Nanos::min();  // To SYNCED.
+  std::vector<std::size_t> open;
+  std::string cause{name(Reason::kNotYetSynced)};
+};
+
+// `own` is the time from the start of what the line tells until it was logged.
+void claim_by_line(Claims& claims, Thread& guest, const json& event, Nanos round, const Period& own) {
+  const std::string cause = text_in(event, "cause");
+  if (event.contains("lost")) {
+    claims.push_back({{std::min(own.since, guest.last_logged), own.until}, Claim::Rank::kLost, "lines_lost"});
+  } else if (!guest.open.empty()) {
+    // An agent that died may have taken its line for SYNCED along.
+    if (cause != "agent_started")
+      claims.push_back({{guest.last_round, round}, Claim::Rank::kLogged, guest.cause});
+    claims.push_back({{guest.last_round, own.until}, Claim::Rank::kExplained, guest.cause});
+  }
+  if (cause == kWrongCause) {
+    const Nanos end = clamped(own.since.count() + number_in(event, "length_ns").value_or(0));
+    claims.push_back(
+        {{own.since, std::min(end, own.until)}, rank_of_wrong_line(claims, {round, own.until}), cause});
+  } else if (text_in(event, "to") != "SYNCED" || (event.contains("length_ns") && !event.contains("lost"))) {
+    if (event.contains("began_ns")) guest.cause = cause;
+    claims.push_back({{own.since, round}, Claim::Rank::kLogged, guest.cause});
+  }
+}
+
 // The time of which each line speaks. One that leaves the guest outside SYNCED speaks until the next SYNCED,
 // and one that tells of lost lines speaks for all the time since the line before it.
 std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::string, Claims>& claims) {
-  struct Thread {
-    Nanos last_logged = Nanos::min();
-    Nanos last_round{};
-    std::vector<std::size_t> open;
-    std::string cause{name(Reason::kNotYetSynced)};
-  };
   std::map<std::string, Thread> guests;
   std::vector<Period> periods(events.size());
   for (std::size_t i = 0; i < events.size(); ++i) {
     const json& event = events[i];
     const auto date = number_in(event, "logged_utc_ns");
     if (!date) continue;
-    const Period own{start_of(event, *date), clamped(*date)};
     Thread& guest = guests[text_in(event, "guest")];
     Claims& its_claims = claims[text_in(event, "guest")];
-    const Nanos last_logged = std::exchange(guest.last_logged, own.until);
-    const Nanos round = clamped(*date - age_of(event));  // At the earliest.
-    const bool synced = text_in(event, "to") == "SYNCED";
+    const Nanos round = clamped(*date - std::max<Int128>(age_of(events, i), 0));  // At the earliest.
+    Period own{start_of(event, round), clamped(*date)};
+    if (event.contains("began_ns") && !event.contains("length_ns"))
+      own.since = recorded_start(its_claims, guest.last_return, own.since);
+    claim_by_line(its_claims, guest, event, round, own);
+    const Nanos doubt = event.contains("age_ns") ? Nanos{} : kGreatestAge;
+    periods[i].since = clamped(Int128{own.since.count()} - doubt.count());
+    if (event.contains("lost")) periods[i].since = std::min(periods[i].since, guest.last_logged);
 
-    periods[i].since = event.contains("lost") ? std::min(own.since, last_logged) : own.since;
-    if (event.contains("lost")) {
-      its_claims.push_back({{periods[i].since, own.until}, Claim::Rank::kLost, "lines_lost"});
-    } else if (!guest.open.empty()) {
-      its_claims.push_back({{guest.last_round, round}, Claim::Rank::kLogged, guest.cause});
-      its_claims.push_back({{round, own.until}, Claim::Rank::kExplained, guest.cause});
-    }
-    if (const std::string cause = text_in(event, "cause"); cause == kWrongCause) {
-      const Int128 end = own.since.count() + number_in(event, "length_ns").value_or(0);
-      const Claim::Rank rank = rank_of_wrong_line(its_claims, {round, own.until});
-      its_claims.push_back({{own.since, clamped(std::min(end, *date))}, rank, cause});
-    } else if (!synced) {
-      if (event.contains("began_ns")) guest.cause = cause;
-      its_claims.push_back({{own.since, round}, Claim::Rank::kLogged, guest.cause});
-    }
-
+    guest.last_logged = own.until;
     guest.last_round = round;
     guest.open.push_back(i);
-    if (!synced) continue;
+    if (text_in(event, "to") != "SYNCED") continue;
+    if (text_in(event, "cause") != "agent_started") guest.last_return = round;
     guest.cause = Thread{}.cause;
     // Releases up to 0.4.0 named no guest.
     for (Thread* const ended : {&guest, &guests[""]}) {
@@ -137,7 +179,7 @@ History guest_history(const std::filesystem::path& state, const std::optional<st
                       const Question& question) {
   History history;
   for (const std::string& guest : name ? std::vector{*name} : recorded_guests(state))
-    history.claims[guest] = await_record(record_file(state, guest), question);
+    history.claims[guest] = claims_of(await_record(record_file(state, guest), question));
 
   std::vector<json> events = read_events(state);
   if (std::ranges::any_of(events, [](const json& line) { return line.contains("began_utc_ns"); }))
@@ -147,7 +189,7 @@ History guest_history(const std::filesystem::path& state, const std::optional<st
   note_lost_events(events);
   const std::vector<Period> periods = periods_of(events, history.claims);
   std::erase_if(history.claims, [&](const auto& guest) {
-    return name ? guest.first != name : !was_around(guest.second, question.period);
+    return name ? guest.first != name : !overlaps(stays_of(guest.second), question.period);
   });
   for (std::size_t i = 0; i < events.size(); ++i) {
     if (periods[i].overlaps(question.period)) history.events.push_back(std::move(events[i]));

@@ -4,21 +4,25 @@
 
 namespace cotime::events {
 
-Claims await_record(const std::filesystem::path& file, const Question& question,
-                    const std::function<Sighting()>& look) {
+std::vector<Stretch> await_record(const std::filesystem::path& file, const Question& question,
+                                  const std::function<Sighting()>& look) {
   if (!question.names_a_period()) return {};
   const Nanos end = question.window().until;
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds{20})) {
-    std::vector<Stretch> record = read_record(file);
+    std::vector<Stretch> record = read_record(file, Moment::now([] { return records::Dated{}; }));
     const std::size_t stored = record.size();
     const Nanos reached = record.empty() ? Nanos::min() : record.back().period.until;
-    if (look && reached < end) extend(record, look());
+    if (look && reached < end) {
+      Sighting own = look();
+      own.boot = {};  // Which would end the record with a kLook.
+      extend(record, own);
+    }
     const Nanos seen = record.empty() ? Nanos::min() : record.back().period.until;
     // After a change, the daemon's own looks may know more than this one.
     const Nanos awaited = record.size() > stored && reached > utc_now() - kLongestLag ? reached : seen;
     if (awaited >= end || awaited < utc_now() - kLongestLag || end > question.asked_at ||
         std::chrono::steady_clock::now() > question.patient_until)
-      return claims_of(record);
+      return record;
   }
 }
 

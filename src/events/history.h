@@ -26,12 +26,14 @@ struct Question {
   [[nodiscard]] Period window() const {
     return {period.since, period.until == Nanos::max() ? std::max(period.since, asked_at) : period.until};
   }
+  [[nodiscard]] Claim future() const { return {{asked_at + Nanos{1}}, Claim::Rank::kDoubted, "future"}; }
 };
 
 struct History {
   std::vector<nlohmann::json> events;  // Those that speak of the period, oldest first.
   // For each guest that the question is about, by its name. A VM's own agent does not know that.
   std::map<std::string, Claims> claims;
+  Periods unknown_guests;  // When a host that is asked about all its guests may have had others too.
 };
 
 // Of `guest`, or of all if it is empty. If `regions` is given, what they show is added.
@@ -46,7 +48,7 @@ struct History {
 
 // A record is some seconds behind. This waits for one that still grows to reach the period's end, unless a
 // `look` at the guest shows that nothing has changed since.
-[[nodiscard]] Claims await_record(const std::filesystem::path& file, const Question& question,
-                                  const std::function<Sighting()>& look = {});
+[[nodiscard]] std::vector<Stretch> await_record(const std::filesystem::path& file, const Question& question,
+                                                const std::function<Sighting()>& look = {});
 
 }  // namespace cotime::events

@@ -8,6 +8,7 @@
 #include "events/files.h"
 #include "events/history.h"
 #include "events/ledger.h"
+#include "events/roll.h"
 #include "regions/regions.h"
 
 namespace cotime::events {
@@ -31,10 +32,19 @@ std::vector<Incident> incidents_of(const fs::path& log, const fs::path& region, 
   std::vector<Incident> lines = read_incidents(log, last, since);
   const Look look = look_into(region);
   std::vector<Fact> facts = Watch().observe(look);
-  for (Fact& fact : facts) fact.incident.logged_utc = look.now.utc;
+  for (Fact& fact : facts) {
+    fact.incident.logged_utc = look.now.utc;
+    // The daemon has watched the guest up to a boot that it has yet to log.
+    if (fact.first_synced > look.now.utc - 2 * kLookPeriod) fact.outside_since = Nanos::min();
+  }
   if (!facts.empty()) std::ranges::move(lines_for(facts, lines), std::back_inserter(lines));
   std::vector<Incident> incidents = standing(lines);
   count_gaps(incidents);
+  // A wrong stretch is measured by the wrong clock, so its length includes any leap.
+  for (Incident& one : incidents) {
+    if (!one.key.is_dropout && one.length && one.logged_utc >= one.began_utc)
+      one.length = std::min(*one.length, clamped(Int128{one.logged_utc.count()} - one.began_utc.count()));
+  }
   return incidents;
 }
 
@@ -49,57 +59,81 @@ Nanos earliest_start(std::span<const Incident> earlier, const Incident& incident
   return Nanos::min();
 }
 
+// The record's SYNCED stops short of a dropout by its own error.
+Nanos widened(Nanos began) { return clamped(Int128{began.count()} - 2 * kDatingError.count()); }
+
+// At the latest, as far as its own line says.
+std::optional<Nanos> end_of(const Incident& incident) {
+  if (!incident.length) return incident.ended_by;
+  return clamped(Int128{incident.began_utc.count()} + incident.length->count());
+}
+
+// Whether one that is asked about follows a gap. What is missing may only lie further back than was read.
+bool lists_a_gap(std::span<const Incident> incidents, const Question& question) {
+  if (!question.names_a_period()) incidents = incidents.last(std::min(incidents.size(), question.last));
+  return std::ranges::any_of(incidents, [&](const Incident& one) {
+    return one.missed > 0 && end_of(one).value_or(Nanos::max()) >= question.period.since;
+  });
+}
+
 // One whose end is unknown lasted at least until it was logged, and at most `until`.
 void add_claims(Claims& claims, const Incident& incident, Nanos until) {
-  // The record's SYNCED stops short of a dropout by its own error.
-  const Nanos since = clamped(Int128{incident.began_utc.count()} - 2 * kDatingError.count());
+  const Nanos since = widened(incident.began_utc);
   if (is_absence(incident.cause) || !incident.length)
     claims.push_back({{since, until}, Claim::Rank::kExplained, incident.cause});
-  if (is_absence(incident.cause)) return;
-  // A wrong stretch is measured by the wrong clock, so its length includes any leap.
-  const bool is_timed = incident.length && (incident.key.is_dropout || incident.logged_utc < since);
-  claims.push_back({{since, is_timed ? until : std::min(until, incident.logged_utc)},
+  if (is_absence(incident.cause)) {
+    // The guest may have been there until it was found gone.
+    if (!incident.length)
+      claims.push_back({{since, incident.logged_utc}, Claim::Rank::kLost, incident.cause});
+    return;
+  }
+  claims.push_back({{since, incident.length ? until : std::min(until, incident.logged_utc)},
                     incident.key.is_dropout ? Claim::Rank::kLogged : Claim::Rank::kLoggedWrong,
                     incident.cause});
 }
 
-History history_of(const std::string& guest, const fs::path& log, const fs::path& region, bool is_named,
-                   const Question& question) {
-  Claims claims = await_record(record_file(log), question, [&] { return look_into(region).sighting(); });
+struct GuestHistory {
+  std::vector<json> events;
+  Claims claims;
+  Periods stays;
+  Periods before_rolls;
+};
+
+GuestHistory history_of(const std::string& guest, const fs::path& log, const fs::path& region,
+                        const Question& question) {
+  const auto record = await_record(record_file(log), question, [&] { return look_into(region).sighting(); });
+  GuestHistory history{.claims = claims_of(record)};
+  for (const Stretch& stretch : record) {
+    if (stretch.kind <= Stretch::Kind::kUnproved && stretch.tag == 0)
+      history.before_rolls.push_back(stretch.period);
+  }
   auto incidents =
       incidents_of(log, region, question.names_a_period() ? SIZE_MAX : question.last, question.period.since);
-  // Wrong stretches are rare, so the one before may lie further back than was read.
-  if (std::ranges::any_of(incidents,
-                          [](const Incident& one) { return !one.key.is_dropout && one.missed > 0; }))
-    incidents = incidents_of(log, region, SIZE_MAX, Nanos::min());
+  if (lists_a_gap(incidents, question)) incidents = incidents_of(log, region, SIZE_MAX, Nanos::min());
   std::error_code no_access;
   const bool has_left =
       !region.empty() && fs::symlink_status(region, no_access).type() == fs::file_type::not_found;
 
-  History history;
   std::optional<Nanos> next_began;
   for (std::size_t i = incidents.size(); i-- > 0;) {
     const Incident& incident = incidents[i];
-    const Period period{earliest_start(std::span(incidents).first(i), incident),
-                        incident.length
-                            ? clamped(Int128{incident.began_utc.count()} + incident.length->count())
-                            : std::max(next_began.value_or(Nanos::max()), incident.began_utc)};
-    add_claims(claims, incident, period.until);
+    const Period period{
+        earliest_start(std::span(incidents).first(i), incident),
+        end_of(incident).value_or(std::max(next_began.value_or(Nanos::max()), incident.began_utc))};
+    add_claims(history.claims, incident, period.until);
     if (incident.missed > 0)
-      claims.push_back({{period.since, incident.began_utc}, Claim::Rank::kLost, "lines_lost"});
-    if (question.last > 0 && period.overlaps(question.period)) {
+      history.claims.push_back({{period.since, incident.began_utc}, Claim::Rank::kLost, "lines_lost"});
+    if (question.last > 0 && question.period.overlaps({widened(period.since), period.until})) {
       const bool needs_a_region = !is_absence(incident.cause) && incident.cause != kRegionDeleted;
       history.events.emplace_back(describe(incident))
           .update({{"guest", guest},
                    {"planned", is_planned(incident.cause)},
-                   {"goes_on", !incident.length && !next_began && !(has_left && needs_a_region)}});
+                   {"goes_on", incident.is_open() && !next_began && !(has_left && needs_a_region)}});
     }
     if (incident.key.is_dropout) next_began = incident.began_utc;
   }
   std::ranges::reverse(history.events);
-  // The host is not asked about a guest that was away all the time, unless by its name.
-  if (is_named || (!region.empty() && !has_left) || was_around(claims, question.period, has_left))
-    history.claims[guest] = std::move(claims);
+  history.stays = !region.empty() && !has_left ? Periods{Period{}} : stays_of(history.claims);
   return history;
 }
 
@@ -117,10 +151,21 @@ void for_each_index(std::size_t count, const std::function<void(std::size_t)>& w
   for (auto& other : others) other.get();
 }
 
+// The regions show by themselves that nobody has come or gone since the daemon last wrote.
+std::vector<Stretch> await_roll(const fs::path& logs, const fs::path& regions, const Question& question) {
+  if (regions.empty()) return await_record(roll_file(logs), question);
+  return await_record(roll_file(logs), question, [&] {
+    const Nanos now = utc_now();
+    const std::size_t guests = regions::guest_names(regions).size();
+    return roll_call({unchanged_since(regions), now}, guests);
+  });
+}
+
 }  // namespace
 
 History host_history(const fs::path& logs, const fs::path& regions, const std::string& guest,
                      const Question& question) {
+  const auto roll = guest.empty() ? await_roll(logs, regions, question) : std::vector<Stretch>{};
   std::vector<std::string> guests = logged_guests(logs);
   if (!regions.empty()) std::ranges::copy(regions::guest_names(regions), std::back_inserter(guests));
   std::set<std::string> seen;
@@ -128,16 +173,29 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
     return (!guest.empty() && name != guest) || !seen.insert(name).second;
   });
 
-  std::vector<History> histories(guests.size());
+  std::vector<GuestHistory> histories(guests.size());
   for_each_index(guests.size(), [&](std::size_t i) {
-    histories[i] =
-        history_of(guests[i], log_folder(logs, guests[i]),
-                   regions.empty() ? "" : regions::guest_path(regions, guests[i]), !guest.empty(), question);
+    histories[i] = history_of(guests[i], log_folder(logs, guests[i]),
+                              regions.empty() ? "" : regions::guest_path(regions, guests[i]), question);
   });
   History all;
-  for (History& history : histories) {
+  std::vector<Periods> stays;
+  Periods before_rolls;
+  for (std::size_t i = 0; i < guests.size(); ++i) {
+    GuestHistory& history = histories[i];
     std::ranges::move(history.events, std::back_inserter(all.events));
-    all.claims.merge(history.claims);
+    std::ranges::copy(merged(std::move(history.before_rolls)), std::back_inserter(before_rolls));
+    // The host is not asked about a guest that was away all the time, unless by its name.
+    if (guest.empty() && !overlaps(history.stays, question.period)) continue;
+    all.claims[guests[i]] = std::move(history.claims);
+    stays.push_back(std::move(history.stays));
+  }
+  if (guest.empty() && question.names_a_period()) {
+    all.unknown_guests = with_unknown_guests(roll, stays, std::move(before_rolls), question.window());
+    // A period with no start begins with the roll.
+    std::erase_if(all.unknown_guests, [&](const Period& gap) {
+      return gap.since == Nanos::min() && gap.until < question.window().until;
+    });
   }
   std::ranges::stable_sort(all.events, {},
                            [](const json& event) { return event.at("began_utc_ns").get<std::int64_t>(); });
@@ -145,7 +203,7 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
 }
 
 History utc_history(const fs::path& logs, const Question& question) {
-  return {history_of("", log_folder(logs, ""), "", false, question).events};
+  return {history_of("", log_folder(logs, ""), "", question).events};
 }
 
 }  // namespace cotime::events

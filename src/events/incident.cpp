@@ -31,6 +31,7 @@ class LineReader final : public json::json_sax_t {
     if (key == "missed") incident_.missed = value;
     if (key == "began_utc_ns") began_ = time;
     if (key == "logged_utc_ns") logged_ = time;
+    if (key == "ended_by_utc_ns") incident_.ended_by = time;
     if (key == "length_ns") incident_.length = time;
     return null();
   }
@@ -84,6 +85,7 @@ json describe(const Incident& incident) {
             {"cause", incident.cause},
             {"began_utc_ns", incident.began_utc.count()},
             {"length_ns", incident.length ? json(incident.length->count()) : json()}};
+  if (incident.ended_by) line["ended_by_utc_ns"] = incident.ended_by->count();
   if (incident.key.repeat > 0) line["repeat"] = incident.key.repeat;
   if (incident.missed > 0) line["missed"] = incident.missed;
   return line;

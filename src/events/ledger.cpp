@@ -10,6 +10,12 @@ Nanos length_until(const Incident& incident, Nanos utc) {
   return std::max(monitor::saturating_difference(HostTime{utc}, HostTime{incident.began_utc}), Nanos::zero());
 }
 
+// As far as two looks can tell, between which the system clock may have been slewed.
+bool start_together(const Incident& one, const Incident& other) {
+  constexpr Nanos kSlewed = std::chrono::milliseconds{100};
+  return length_until(one, other.began_utc) + length_until(other, one.began_utc) < kSlewed;
+}
+
 class Ledger {
  public:
   explicit Ledger(std::vector<Incident> standing) : known_(std::move(standing)) {
@@ -18,7 +24,7 @@ class Ledger {
 
   std::vector<Incident> enter(const Fact& fact) {
     if (fact.kind == Fact::Kind::kSynced) {
-      end_what_is_open(fact.incident.key, fact.incident.began_utc);
+      end_what_is_open(fact);
     } else if (fact.kind == Fact::Kind::kLeft || fact.kind == Fact::Kind::kFoundGone) {
       add_stop(fact.incident, fact.kind == Fact::Kind::kLeft);
     } else if (fact.kind == Fact::Kind::kTold || is_news(fact.incident)) {
@@ -38,6 +44,8 @@ class Ledger {
   // differently in any other way, it is another incident with the same number.
   void note(Incident incident) {
     Incident* const known = latest(incident.key);
+    // A wrong stretch is measured by the wrong clock, and told anew when that is set back.
+    if (known != nullptr && !incident.key.is_dropout && start_together(*known, incident)) return;
     if (known != nullptr && (known->cause == incident.cause || known->cause == kRegionDeleted) &&
         known->length == incident.length)
       return;
@@ -54,29 +62,41 @@ class Ledger {
   }
 
   // The guest is SYNCED, and its agent has ended all the dropouts that it knows of.
-  void end_what_is_open(const Incident::Key& next, Nanos utc) {
+  void end_what_is_open(const Fact& synced) {
+    const Incident::Key& next = synced.incident.key;
     const Incident* const presumed = latest(next);
     // What came before a stop had ended by then, even if nobody saw when.
     bool before_a_stop = false;
     for (auto older = known_.rbegin(); older != known_.rend() && !before_a_stop; ++older) {
       Incident& incident = *older;
       before_a_stop = is_absence(incident.cause);
-      if (incident.length) continue;
+      if (!incident.is_open()) continue;
       if (&incident == presumed) {
         incident.cause = kWithdrawn;
         news_.push_back(incident);
       } else if (incident.key.boot != next.boot || incident.key.number >= next.number) {
-        incident.length = length_until(incident, utc);
+        const Nanos now = synced.incident.began_utc;
+        const Nanos booted = incident.key.boot == next.boot ? now : synced.first_synced.value_or(now);
+        const Nanos end = booted > incident.began_utc ? booted : now;
+        if (before_a_stop || incident.logged_utc >= synced.outside_since) {
+          incident.length = length_until(incident, end);
+        } else {
+          incident.ended_by = end;
+        }
         news_.push_back(incident);
       }
     }
   }
 
-  // Only after a dropout in progress. A guest that was SYNCED has had its stop presumed.
+  // A guest that was SYNCED has had its stop presumed, unless that was lost. The stop then has its own key.
   void add_stop(Incident stop, bool ends_the_dropout) {
     const auto last =
         std::ranges::find_if(known_.rbegin(), known_.rend(), &Incident::Key::is_dropout, &Incident::key);
-    if (last == known_.rend() || last->length || is_absence(last->cause)) return;
+    if (last == known_.rend() || !last->is_open()) {
+      if (stop.key.boot != 0 && latest(stop.key) == nullptr) note(std::move(stop));
+      return;
+    }
+    if (is_absence(last->cause)) return;
     if (ends_the_dropout) {
       last->length = length_until(*last, stop.began_utc);
       news_.push_back(*last);

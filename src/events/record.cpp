@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <tuple>
 
 #include "base/errors.h"
 #include "clock/epoch.h"
@@ -96,11 +97,12 @@ std::optional<Sighting::Account> account_of(const records::GuestReport& report, 
 // Adds what one account says beyond the record's end.
 class Extension {
  public:
-  Extension(std::vector<Stretch>& stretches, const Sighting::Account& account, Nanos offset)
+  Extension(std::vector<Stretch>& stretches, const Sighting::Account& account, Nanos offset, bool has_passes)
       : stretches_(stretches),
         account_(account),
         last_(newest()),
         offset_(offset),
+        has_passes_(has_passes),
         goes_on_(last_.counts.run == account.counts.run ||
                  (clock::names_timescale(last_.counts.run, account.counts.run) && is_recent())),
         earliest_(std::min(offset, goes_on_ ? last_.offset : offset) - kDatingError),
@@ -108,10 +110,7 @@ class Extension {
         reached_(goes_on_ ? last_.reached : account.now - kFirstReach) {}
 
   void add_all() {
-    if (latest_ - earliest_ > kLeastStep) {
-      reached_ = account_.now;
-      return add(kDoubted, Reason::kClockStepped, last_.reached + last_.offset, account_.now + last_.offset);
-    }
+    if (latest_ - earliest_ > kLeastStep) return add_step();
     const HostTime start = reached_;
     const std::uint32_t newly_wrong = account_.counts.wrong_stretches - last_.counts.wrong_stretches;
     const bool ended_one = !account_.dropouts.empty() && account_.dropouts.back().until > start;
@@ -157,13 +156,24 @@ class Extension {
 
   void add(Stretch::Kind kind, Reason reason, HostTime since, HostTime until) {
     const Period period{since.time_since_epoch(), until.time_since_epoch()};
-    stretches_.push_back({period, kind, reason, 0, reached_, account_.counts, offset_});
+    stretches_.push_back({period, kind, reason, 1, reached_, account_.counts, offset_});
+  }
+
+  // The two clocks have parted. If the system clock only stood still, as in a pause, what it shows next is
+  // new.
+  void add_step() {
+    reached_ = account_.now;
+    const HostTime since = last_.reached + last_.offset;
+    const HostTime until = account_.now + (has_passes_ ? std::min(last_.offset, offset_) : last_.offset);
+    add(kDoubted, Reason::kClockStepped, since, std::max(since, until));
+    if (!has_passes_) add(kPassBegins, Reason::kNone, last_.reached + offset_, account_.now + offset_);
   }
 
   // The published clock was SYNCED. That is good where all handles were on it, and an exchange confirmed it.
   void add_synced(HostTime until, HostTime confirmed) {
-    // A handle is left behind only in a dropout.
-    if (newest().kind != kSynced || newest().reached != reached_ || account_.synced_from > reached_)
+    // A handle is left behind only in a dropout, or at a new epoch.
+    if (newest().kind != kSynced || newest().reached != reached_ || account_.synced_from > reached_ ||
+        newest().counts.run != account_.counts.run)
       advance(kUnproved, Reason::kOldPage, std::min(until, account_.all_followed));
     advance(kSynced, Reason::kNone,
             until - confirmed <= kDatingError / 2 ? until : confirmed);  // It is rounded.
@@ -178,7 +188,7 @@ class Extension {
         clock::names_timescale(before.counts.run, account_.counts.run) && before.reached == from;
     HostTime since = from + (follows ? earliest_ : latest_);
     if (follows && before.kind == kDropout) since = HostTime{before.period.until};
-    if (follows && before.kind == kind && before.reason == reason) {
+    if (follows && before.kind == kind && before.reason == reason && before.tag != 0) {
       since = HostTime{before.period.since};
       stretches_.pop_back();
     }
@@ -191,6 +201,7 @@ class Extension {
   const Sighting::Account& account_;
   Stretch last_;  // Before this account.
   Nanos offset_;
+  bool has_passes_;  // Any step of the system clock since the last look is in the record.
   bool goes_on_;
   // The system clock went from the last offset to this one at some time. The doubt counts against SYNCED.
   Nanos earliest_;
@@ -198,13 +209,58 @@ class Extension {
   HostTime reached_;
 };
 
+// It leaves what the next report is compared with.
+void add_note(std::vector<Stretch>& stretches, const Period& period, Stretch::Kind kind,
+              Reason reason = Reason::kNone, std::uint32_t tag = 0) {
+  const Stretch last = stretches.empty() ? Stretch{} : stretches.back();
+  stretches.push_back({period, kind, reason, tag, last.reached, last.counts, last.offset});
+}
+
+void add_outside(std::vector<Stretch>& stretches, const Sighting& sighting) {
+  const auto kind =
+      sighting.outside == Reason::kContested ? Stretch::Kind::kDoubted : Stretch::Kind::kOutside;
+  const Stretch last = stretches.empty() ? Stretch{} : stretches.back();
+  if (last.kind == kind && last.reason == sighting.outside && last.tag == sighting.dropout &&
+      last.period.until <= sighting.utc && last.period.until > sighting.utc - kLongestLag) {
+    stretches.back().period.until = sighting.utc;
+    return;
+  }
+  add_note(stretches, {sighting.utc, sighting.utc}, kind, sighting.outside, sighting.dropout);
+  // The next report may be the other guest's.
+  if (kind == Stretch::Kind::kDoubted) stretches.back().counts = {};
+}
+
+void add_roll(std::vector<Stretch>& stretches, const Sighting::Roll& roll) {
+  if (roll.period.is_empty()) return;
+  if (stretches.empty() || stretches.back().tag != roll.guests ||
+      !stretches.back().period.overlaps(roll.period))
+    add_note(stretches, roll.period, Stretch::Kind::kRoll, Reason::kNone, roll.guests);
+  stretches.back().period.take_in(roll.period);
+}
+
+std::optional<Stretch> take_look(std::vector<Stretch>& stretches) {
+  if (stretches.empty() || stretches.back().kind != Stretch::Kind::kLook) return std::nullopt;
+  const Stretch look = stretches.back();
+  stretches.pop_back();
+  return is_sane(look.period.until) ? std::optional{look} : std::nullopt;
+}
+
+// From one boot to another, only a step back to before the last look shows.
+void add_any_step(std::vector<Stretch>& stretches, const Stretch& look, Nanos utc, const Boot& boot) {
+  const Nanos then = look.period.until;
+  const Nanos step = boot.id == look.counts.run ? boot.utc - look.offset : std::min(utc - then, Nanos{});
+  if (std::chrono::abs(step) <= kLeastStep) return;
+  add_note(stretches, {then, clamped(Int128{utc.count()} - step.count())}, Stretch::Kind::kPassEnds);
+  add_note(stretches, {clamped(Int128{then.count()} + step.count()), utc}, Stretch::Kind::kPassBegins);
+}
+
 fs::path older_record(const fs::path& file) {
   return file.parent_path() / ("old-" + file.filename().string());
 }
 
 std::optional<Stretch> stretch_in(const Slot& slot) {
   const auto stretch = slot.value();
-  const bool sound = stretch && stretch->kind <= Stretch::Kind::kUnproved &&
+  const bool sound = stretch && stretch->kind <= Stretch::Kind::kRoll &&
                      is_sane(stretch->reached.time_since_epoch()) && is_sane(stretch->offset);
   return sound ? stretch : std::nullopt;
 }
@@ -213,10 +269,13 @@ void extend_file(const fs::path& path, const std::vector<Sighting>& sightings) {
   platform::Descriptor file = open_log_file(path, O_RDWR);
   off_t place = platform::facts_of(file).st_size / kSlot * kSlot;
   std::vector<Stretch> stretches;
-  if (Slot slot; place > 0 && ::pread(file.get(), &slot, kSlot, place - kSlot) == kSlot) {
-    if (const auto last = stretch_in(slot)) stretches.push_back(*last);
+  for (Slot slot; place > 0 && (stretches.empty() || stretches.front().kind == Stretch::Kind::kLook);
+       place -= kSlot) {
+    const auto last =
+        ::pread(file.get(), &slot, kSlot, place - kSlot) == kSlot ? stretch_in(slot) : std::nullopt;
+    if (!last) break;
+    stretches.insert(stretches.begin(), *last);
   }
-  place -= std::ssize(stretches) * kSlot;
   for (const Sighting& sighting : sightings) extend(stretches, sighting);
 
   if (place >= kLargestRecord) {
@@ -252,32 +311,39 @@ Sighting Sighting::of(const records::GuestReport& report, const Moment& now, Rea
         report.dropouts > 0 && last.length == kUnbounded ? reason_of(last.cause) : Reason::kNotYetSynced;
   }
   return {now.utc, account_of(report, now), outside,
-          static_cast<std::uint32_t>(report.first_agent_id + report.dropouts + (synced ? 1 : 0))};
+          static_cast<std::uint32_t>(report.first_agent_id + report.dropouts + (synced ? 1 : 0)), now.boot};
+}
+
+bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& after) {
+  const auto gist = [](const Sighting& of) {
+    const Counts counts = of.account ? of.account->counts : Counts{};
+    const bool proves_any = of.account && of.account->confirmed > of.account->synced_from;
+    return std::tuple{proves_any, counts.run, counts.wrong_stretches,
+                      of.outside, of.dropout, of.roll ? of.roll->guests : 0};
+  };
+  return gist(before) == gist(one) && gist(one) == gist(after) &&
+         std::chrono::abs(after.boot.utc - before.boot.utc) <= kLeastStep &&
+         (one.outside == Reason::kNone || after.utc - before.utc < kLongestLag) &&
+         (!after.roll || after.roll->period.since <= before.utc);
 }
 
 void extend(std::vector<Stretch>& stretches, const Sighting& sighting) {
+  if (sighting.roll) return add_roll(stretches, *sighting.roll);
+  std::optional<Stretch> look = take_look(stretches);
+  const bool has_passes = look && look->counts.run == sighting.boot.id;
+  if (sighting.boot.id != 0) {
+    if (look) add_any_step(stretches, *look, sighting.utc, sighting.boot);
+    look = {.period = {sighting.utc, sighting.utc},
+            .kind = Stretch::Kind::kLook,
+            .counts = {sighting.boot.id},
+            .offset = sighting.boot.utc};
+  }
   if (const auto& account = sighting.account) {
     if (const Nanos offset = sighting.utc - account->now.time_since_epoch(); is_sane(offset))
-      Extension(stretches, *account, offset).add_all();
+      Extension(stretches, *account, offset, has_passes).add_all();
   }
-  if (sighting.outside == Reason::kNone) return;
-
-  const auto kind =
-      sighting.outside == Reason::kContested ? Stretch::Kind::kDoubted : Stretch::Kind::kOutside;
-  Stretch next = stretches.empty() ? Stretch{} : stretches.back();
-  if (next.kind == kind && next.reason == sighting.outside && next.dropout == sighting.dropout &&
-      next.period.until <= sighting.utc && next.period.until > sighting.utc - kLongestLag) {
-    stretches.back().period.until = sighting.utc;
-    return;
-  }
-  if (kind == Stretch::Kind::kDoubted) next.counts = {};  // The next report may be the other guest's.
-  stretches.push_back({{sighting.utc, sighting.utc},
-                       kind,
-                       sighting.outside,
-                       sighting.dropout,
-                       next.reached,
-                       next.counts,
-                       next.offset});
+  if (sighting.outside != Reason::kNone) add_outside(stretches, sighting);
+  if (look) stretches.push_back(*look);
 }
 
 fs::path record_file(const fs::path& log, std::string_view guest) {
@@ -295,7 +361,7 @@ void extend_record(const fs::path& file, const std::vector<Sighting>& sightings)
   platform::in_held_folder(file, [&](const fs::path& held) { extend_file(held, sightings); });
 }
 
-std::vector<Stretch> read_record(const fs::path& file) {
+std::vector<Stretch> read_record(const fs::path& file, const Moment& now) {
   std::vector<Stretch> stretches;
   for (const fs::path& path : {older_record(file), file}) {
     const std::string bytes = contents_of(path);
@@ -305,6 +371,9 @@ std::vector<Stretch> read_record(const fs::path& file) {
       if (const auto stretch = stretch_in(slot)) stretches.push_back(*stretch);
     }
   }
+  if (const auto look = take_look(stretches); look && look->counts.run == now.boot.id)
+    add_any_step(stretches, *look, now.utc, now.boot);
+  std::erase_if(stretches, [](const Stretch& stretch) { return stretch.kind == Stretch::Kind::kLook; });
   return stretches;
 }
 

@@ -45,13 +45,26 @@ struct Counts {
 
 // As it is stored, behind a checksum.
 struct Stretch {
-  // kOutside is a dropout whose end was not yet known. In kUnproved the published clock was SYNCED.
-  enum class Kind : std::uint16_t { kSynced, kDropout, kOutside, kWrong, kDoubted, kUnproved };
+  enum class Kind : std::uint16_t {
+    kSynced,
+    kDropout,
+    kOutside,  // A dropout whose end was not yet known.
+    kWrong,
+    kDoubted,
+    kUnproved,  // The published clock was SYNCED.
+    // The rest say nothing of the guest. The system clock stepped between two looks, and the first two are
+    // that gap by its old time and by its new one. A pass is the time from one step to the next.
+    kPassEnds,
+    kPassBegins,
+    kLook,  // The last one, which ends the record. `counts.run` and `offset` are its Boot.
+    kRoll,
+  };
 
   Period period{{}, {}};
   Kind kind = Kind::kDoubted;
   Reason reason = Reason::kNone;
-  std::uint32_t dropout = 0;  // Tells one kOutside from another.
+  // Tells one kOutside from another, and counts the guests of a kRoll. Release 0.6.0 left 0 in all others.
+  std::uint32_t tag = 0;
   // The record is complete up to `reached`. These were the counts, and the system clock less the reference.
   HostTime reached{};
   Counts counts;
@@ -79,6 +92,11 @@ struct Sighting {
     Span last_wrong;
   };
 
+  struct Roll {
+    Period period;
+    std::uint32_t guests = 0;
+  };
+
   // `presumed` is why readers have left the SYNCED of this report, if they have.
   [[nodiscard]] static Sighting of(const records::GuestReport& report, const Moment& now,
                                    Reason presumed = Reason::kNone);
@@ -87,9 +105,14 @@ struct Sighting {
   std::optional<Account> account;
   Reason outside = Reason::kNone;  // Why the guest is not SYNCED now.
   std::uint32_t dropout = 0;
+  Boot boot;
+  std::optional<Roll> roll;  // In place of all that, for a look at the whole host.
 };
 
-// Changes none but the last of `stretches`. No I/O and no clock.
+// Whether a record would be the same without `one`, if it got the two on either side.
+[[nodiscard]] bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& after);
+
+// Changes none but the last of `stretches`, and the kLook behind it. No I/O and no clock.
 void extend(std::vector<Stretch>& stretches, const Sighting& sighting);
 
 // Guests that are processes may share a log, and then each has a record under its name.
@@ -100,7 +123,8 @@ void extend(std::vector<Stretch>& stretches, const Sighting& sighting);
 // Throws if the disk fails.
 void extend_record(const std::filesystem::path& file, const std::vector<Sighting>& sightings);
 
-// Oldest first, without the damaged ones. Throws if a file is unreadable.
-[[nodiscard]] std::vector<Stretch> read_record(const std::filesystem::path& file);
+// Oldest first, without the damaged ones and the kLook. A step of the system clock between that and `now` is
+// added, if they are of one boot. Throws if a file is unreadable.
+[[nodiscard]] std::vector<Stretch> read_record(const std::filesystem::path& file, const Moment& now = {});
 
 }  // namespace cotime::events

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <iterator>
-#include <ranges>
+#include <utility>
 
 #include "events/incident.h"
 
@@ -42,16 +42,63 @@ Part first_part(const Active& active, const Period& period, std::string_view cau
   return part;
 }
 
+// The record from one step of the system clock to the next.
+struct Pass {
+  Period span = Period::none();
+  Claims claims;
+};
+
+std::vector<Pass> passes_of(const std::vector<Stretch>& record) {
+  constexpr std::array kRanks{Rank::kSynced, Rank::kDropout, Rank::kOutside,
+                              Rank::kWrong,  Rank::kDoubted, Rank::kUnproved};
+  std::vector<Pass> passes(1);
+  for (const Stretch& stretch : record) {
+    if (stretch.kind == Stretch::Kind::kPassBegins) passes.emplace_back();
+    if (stretch.kind != Stretch::Kind::kWrong) passes.back().span.take_in(stretch.period);
+    if (const auto kind = static_cast<std::size_t>(stretch.kind); kind < kRanks.size())
+      passes.back().claims.push_back({stretch.period, kRanks.at(kind), std::string(name(stretch.reason))});
+    if (stretch.reason == Reason::kClockStepped && stretch.tag == 0) passes.emplace_back();
+  }
+  passes.back().span.until = Nanos::max();
+  return passes;
+}
+
+Periods shown_twice(const std::vector<Pass>& passes) {
+  Periods spans;
+  std::ranges::transform(passes, std::back_inserter(spans), &Pass::span);
+  std::ranges::sort(spans, {}, &Period::since);
+  Period shown = Period::none();
+  for (Period& span : spans) shown.take_in(std::exchange(span, span.within(shown)));
+  return merged(std::move(spans));
+}
+
+Periods periods_where(const auto& claims_or_parts, const auto& is_wanted) {
+  Periods periods;
+  for (const auto& each : claims_or_parts) {
+    if (is_wanted(each)) periods.push_back(each.period);
+  }
+  return merged(std::move(periods));
+}
+
 }  // namespace
 
 Claims claims_of(const std::vector<Stretch>& record) {
-  constexpr std::array kRanks{Rank::kSynced, Rank::kDropout, Rank::kOutside,
-                              Rank::kWrong,  Rank::kDoubted, Rank::kUnproved};
+  std::vector<Pass> passes = passes_of(record);
+  const Periods proved =
+      periods_where(record, [](const Stretch& stretch) { return stretch.kind == Stretch::Kind::kSynced; });
+  const Periods repeated = without(shown_twice(passes), without({Period{}}, proved));
   Claims claims;
-  claims.reserve(record.size());
-  for (const Stretch& stretch : record) {
-    claims.push_back({stretch.period, kRanks.at(static_cast<std::size_t>(stretch.kind)),
-                      std::string(name(stretch.reason))});
+  for (Pass& pass : passes) {
+    for (const Period& period : repeated) {
+      if (period.within(pass.span).is_empty()) continue;
+      for (const Part& part : judge(pass.claims, period.within(pass.span))) {
+        if (part.verdict == Verdict::kBad)
+          claims.push_back({part.period, Rank::kDropout, std::string(part.cause)});
+        if (part.verdict == Verdict::kUnknown)
+          claims.push_back({part.period, Rank::kDoubted, std::string(name(Reason::kClockStepped))});
+      }
+    }
+    std::ranges::move(pass.claims, std::back_inserter(claims));
   }
   return claims;
 }
@@ -83,56 +130,45 @@ std::vector<Part> judge(const Claims& claims, const Period& window) {
   }
 }
 
-std::vector<Period> unaccounted(Claims claims, Period window) {
-  // What is only unproved had no event.
-  std::ranges::replace(claims | std::views::transform(&Claim::rank), Rank::kUnproved, Rank::kSynced);
-  Nanos first_synced = Nanos::max();
-  Claims lines;
-  for (const Claim& claim : claims) {
-    if (claim.rank == Rank::kSynced) first_synced = std::min(first_synced, claim.period.since);
-    if (claim.rank == Rank::kExplained || claim.rank == Rank::kLogged || claim.rank == Rank::kLoggedWrong)
-      lines.push_back({claim.period, Rank::kLogged});
-  }
+Periods unaccounted(const Claims& claims, Period window) {
+  const Periods watched = periods_where(claims, [](const Claim& claim) {
+    return claim.rank == Rank::kSynced || claim.rank == Rank::kUnproved;
+  });
+  if (watched.empty()) return {window};
+  const Nanos first_synced = watched.front().since;
   if (window.since == Nanos::min() && first_synced <= window.until) window.since = first_synced;
 
-  std::vector<Part> told = judge(lines, {});
-  std::erase_if(told, [](const Part& part) { return part.verdict != Verdict::kBad; });
-  for (Claim& claim : claims) {
-    const auto line = std::ranges::lower_bound(told, claim.period.since, {},
-                                               [](const Part& part) { return part.period.until; });
-    const bool is_told = line != told.end() && line->period.overlaps(claim.period);
-    if (claim.rank == Rank::kLost || is_absence(claim.cause)) {
-      claim.rank = Rank::kDoubted;
-    } else if (claim.rank > Rank::kDoubted && claim.rank != Rank::kSynced) {
-      claim.rank = is_told ? Rank::kSynced : Rank::kDoubted;
-    }
-    claim.period.since = std::max(claim.period.since, first_synced);
-  }
-  std::vector<Period> gaps;
-  for (const Part& part : judge(claims, window)) {
-    if (part.verdict != Verdict::kUnknown) continue;
-    if (gaps.empty() || gaps.back().until + 1ns != part.period.since) gaps.push_back(part.period);
-    gaps.back().until = part.period.until;
-  }
-  return gaps;
+  const auto is_line = [](const Claim& claim) {
+    return claim.rank == Rank::kExplained || claim.rank == Rank::kLogged || claim.rank == Rank::kLoggedWrong;
+  };
+  const Periods lines = periods_where(
+      claims, [&](const Claim& claim) { return is_line(claim) && claim.period.overlaps(window); });
+  // A line also tells of the record's own dates for its dropout, and of what that left unconfirmed.
+  const Periods told = periods_where(claims, [&](const Claim& claim) {
+    return claim.rank > Rank::kDoubted && claim.rank != Rank::kSynced && overlaps(lines, claim.period);
+  });
+  Periods untold = periods_where(claims, [&](const Claim& claim) {
+    return claim.rank == Rank::kLost || claim.rank == Rank::kDoubted || is_absence(claim.cause) ||
+           claim.cause == name(Reason::kOldPage);
+  });
+  if (first_synced > Nanos::min()) untold.push_back({.until = first_synced - 1ns});
+  const Periods not_good =
+      periods_where(judge(claims, window), [](const Part& part) { return part.verdict != Verdict::kGood; });
+  return without(not_good, without(told, merged(std::move(untold))));
 }
 
-bool was_around(const Claims& claims, const Period& window, bool has_left) {
-  Period life{Nanos::max(), Nanos::min()};
-  has_left |= std::ranges::any_of(claims, [](const Claim& claim) {
+Periods stays_of(const Claims& claims) {
+  Periods seen = periods_where(claims, [](const Claim& claim) { return claim.rank != Rank::kExplained; });
+  if (seen.empty()) return seen;
+  const bool has_left = std::ranges::any_of(claims, [](const Claim& claim) {
     return claim.period.until == Nanos::max() && is_absence(claim.cause);
   });
-  for (const auto& [period, rank, cause] : claims) {
-    if (rank == Rank::kSynced && !has_left) life.until = Nanos::max();  // Its record ends if its agent dies.
-    if (rank != Rank::kExplained) {
-      life = {std::min(life.since, period.since), std::max(life.until, period.until)};
-      if (period.overlaps(window)) return true;
-    }
-  }
-  return life.overlaps(window) && std::ranges::none_of(claims, [&](const Claim& claim) {
-           return claim.cause == kGuestStopped && claim.period.since <= window.since &&
-                  claim.period.until >= window.until;
-         });
+  // Its record ends if its agent dies.
+  const bool stays = !has_left && std::ranges::count(claims, Rank::kSynced, &Claim::rank) > 0;
+  const Period life{seen.front().since, stays ? Nanos::max() : seen.back().until};
+  const Periods away = periods_where(claims, [](const Claim& claim) { return claim.cause == kGuestStopped; });
+  std::ranges::copy(without({life}, away), std::back_inserter(seen));
+  return merged(std::move(seen));
 }
 
 }  // namespace cotime::events

@@ -14,7 +14,7 @@ struct Claim {
   // Where several overlap, the last of these counts. A doubt also cancels kSynced.
   enum class Rank : std::uint8_t {
     kExplained,  // A log says why nothing may be known.
-    kLost,       // Lines of a log are missing.
+    kLost,       // Lines of a log are missing, or nobody saw when the guest left.
     kDoubted,
     kOutside,
     // A log's dropout. It may be presumed, or be dated from before a snapshot, so it gives way to proof.
@@ -32,6 +32,7 @@ struct Claim {
 };
 using Claims = std::vector<Claim>;
 
+// A time that the system clock showed more than once is good only if each pass proves it.
 [[nodiscard]] Claims claims_of(const std::vector<Stretch>& record);
 
 // The worst of several is the greatest.
@@ -47,12 +48,12 @@ struct Part {
 // All of `window`, in order. Neighbours differ.
 [[nodiscard]] std::vector<Part> judge(const Claims& claims, const Period& window);
 
-// The parts of `window` for which the log's lines are not the whole story: they were not watched, or the
-// record has a dropout whose lines are gone. A window with no start begins with the first SYNCED.
-[[nodiscard]] std::vector<Period> unaccounted(Claims claims, Period window);
+// The parts of `window` that are not good, and of which the log's lines for that window are not the whole
+// story. So with no such line, none is left only if all is good. A window with no start begins with the first
+// SYNCED.
+[[nodiscard]] Periods unaccounted(const Claims& claims, Period window);
 
-// False if the guest had yet to come, or had left, for all of `window`. It is taken to stay, unless it
-// `has_left` or its log says so.
-[[nodiscard]] bool was_around(const Claims& claims, const Period& window, bool has_left = false);
+// When the guest was there, or may have been. One that was ever SYNCED stays until its log says that it left.
+[[nodiscard]] Periods stays_of(const Claims& claims);
 
 }  // namespace cotime::events

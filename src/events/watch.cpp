@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "clock/epoch.h"
 #include "records/marking.h"
 
 namespace cotime::events {
@@ -12,10 +13,11 @@ namespace {
 using monitor::State;
 using records::GuestReport;
 
-// A clock that is unbounded may be on another timescale. Its times then count back from its report, taken as
-// new, and are put right when the dropout ends.
+// The times of a clock that has yet to reach this timescale count back from its report, taken as new, and
+// are put right when the dropout ends.
 Nanos utc_of(HostTime time, const GuestReport& report, const Moment& now) {
-  const bool comparable = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced;
+  const bool comparable = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced ||
+                          clock::names_timescale(report.epoch, now.timescale);
   const Nanos age =
       monitor::saturating_difference(comparable ? now.reference.value_or(report.time) : report.time, time);
   return now.utc - std::max(age, Nanos::zero());  // Whatever the guest says, nothing begins after it is seen.
@@ -23,6 +25,15 @@ Nanos utc_of(HostTime time, const GuestReport& report, const Moment& now) {
 
 Incident::Key next_dropout(const GuestReport& report) {
   return {report.first_agent_id, true, report.dropouts + 1};
+}
+
+// The earliest that the report shows, and no sooner than the record can call good.
+std::optional<Nanos> first_synced(const GuestReport& report, const Moment& now) {
+  const std::uint64_t kept = report.history.recent.size();
+  const records::Dropout& oldest = report.history.numbered(report.dropouts < kept ? 0 : report.dropouts + 1);
+  if (oldest.length == kUnbounded) return std::nullopt;
+  const Int128 time = Int128{ns(oldest.began)} + (report.dropouts < kept ? oldest.length.count() : 0);
+  return utc_of(HostTime{clamped(time + 2 * kDatingError.count())}, report, now);
 }
 
 // Nobody can tell which of two guests a contested one speaks for.
@@ -36,11 +47,11 @@ const GuestReport* report_in(const Look& look) {
 Look Look::at(const transport::GuestRegion& region) {
   const records::ServedReference reference(region.host_status);
   const Moment now = Moment::now([&] { return reference.now(); });
-  return {monitor::condition_of(region, false, now.reference), now};
+  return {monitor::condition_of(region, false, now.reference), now, region.host_status.signal().voided()};
 }
 
 Reason Look::presumed() const {
-  if (!condition.report || static_cast<State>(condition.report->status) != State::kSynced)
+  if (is_void || !condition.report || static_cast<State>(condition.report->status) != State::kSynced)
     return Reason::kNone;
   if (condition.marked || condition.alarmed)
     return static_cast<Reason>(condition.marked ? records::Cause::kMarker : records::Cause::kReferenceBroke);
@@ -49,13 +60,22 @@ Reason Look::presumed() const {
 
 Sighting Look::sighting(bool region_is_deleted) const {
   if (!condition.report) return {};
-  const bool is_void = region_is_deleted && condition.alarmed;
+  const bool is_lost = region_is_deleted && condition.alarmed;
   return Sighting::of(*condition.report, now,
-                      is_void ? static_cast<Reason>(records::Cause::kLostPage) : presumed());
+                      is_lost ? static_cast<Reason>(records::Cause::kLostPage) : presumed());
 }
 
 nlohmann::json describe(const Fact& fact) {
-  return {{"kind", fact.kind}, {"incident", describe(fact.incident)}};
+  nlohmann::json entry{{"kind", fact.kind}, {"incident", describe(fact.incident)}};
+  if (fact.kind == Fact::Kind::kSynced) entry["outside_since_ns"] = fact.outside_since.count();
+  if (fact.first_synced) entry["first_synced_ns"] = fact.first_synced->count();
+  return entry;
+}
+
+Fact not_on_the_host(Nanos utc) {
+  // Its boot is not known, so the date stands for that.
+  return {Fact::Kind::kFoundGone,
+          {{static_cast<std::uint64_t>(utc.count())}, std::string(kGuestMissing), utc}};
 }
 
 // 0.5.0 handed over bare incidents, with no date.
@@ -63,7 +83,11 @@ std::optional<Fact> fact_in(const nlohmann::json& entry) try {
   auto incident = incident_in(entry.value("incident", entry).dump());
   if (!incident) return std::nullopt;
   incident->logged_utc = Nanos{entry.contains("kind") ? entry.at("logged_utc_ns").get<std::int64_t>() : 0};
-  return Fact{entry.value("kind", Fact::Kind::kTold), std::move(*incident)};
+  Fact fact{entry.value("kind", Fact::Kind::kTold), std::move(*incident),
+            Nanos{entry.value("outside_since_ns", Nanos::min().count())}};
+  if (entry.contains("first_synced_ns"))
+    fact.first_synced = Nanos{entry.at("first_synced_ns").get<std::int64_t>()};
+  return fact;
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }
@@ -81,11 +105,18 @@ std::vector<Fact> Watch::observe(const Look& look) {
   copy(*report, look.now);
   const Incident::Key next = next_dropout(*report);
   if (look.condition.may_be_synced()) {
-    facts_.push_back({Fact::Kind::kSynced, {next, "bound_proved", look.now.utc}});
+    facts_.push_back({Fact::Kind::kSynced,
+                      {next, "bound_proved", look.now.utc},
+                      std::exchange(outside_since_, Nanos::max()),
+                      first_synced(*report, look.now)});
     last_synced_ = {next, utc_of(report->time, *report, look.now)};
   } else if (const Reason reason = look.presumed(); reason != Reason::kNone) {
     facts_.push_back({Fact::Kind::kPresumed,
                       {next, std::string(name(reason)), utc_of(report->synced_until, *report, look.now)}});
+  }
+  for (const Fact& fact : facts_) {
+    if (!last_synced_ && fact.incident.is_open())
+      outside_since_ = std::min(outside_since_, fact.incident.began_utc);
   }
   return take_news();
 }
@@ -156,8 +187,10 @@ void Watch::copy(const GuestReport& report, const Moment& now) {
 }
 
 void Watch::end_synced(std::string_view cause, std::optional<Nanos> utc) {
-  if (const auto last = std::exchange(last_synced_, std::nullopt))
-    facts_.push_back({Fact::Kind::kPresumed, {last->next, std::string(cause), utc.value_or(last->utc)}});
+  const auto last = std::exchange(last_synced_, std::nullopt);
+  if (!last) return;
+  outside_since_ = last->utc;
+  facts_.push_back({Fact::Kind::kPresumed, {last->next, std::string(cause), utc.value_or(last->utc)}});
 }
 
 std::vector<Fact> Watch::take_news() {

@@ -14,6 +14,9 @@
 
 namespace cotime::events {
 
+// A report holds its last few dropouts with their own times, so looking more often would show no more.
+constexpr Nanos kLookPeriod = std::chrono::seconds{1};
+
 struct Look {
   // The report's own dates say all that is needed here, so no heartbeat is waited for.
   [[nodiscard]] static Look at(const transport::GuestRegion& region);
@@ -24,6 +27,7 @@ struct Look {
 
   monitor::Condition condition;
   Moment now;
+  bool is_void = false;  // The host has let the region go, which counts as an alarm.
 };
 
 struct Fact {
@@ -39,7 +43,13 @@ struct Fact {
 
   Kind kind = Kind::kTold;
   Incident incident;
+  // Of a kSynced: since when the guest had been seen outside SYNCED, and the earliest SYNCED of its boot.
+  Nanos outside_since = Nanos::min();
+  std::optional<Nanos> first_synced;
 };
+
+// For a log whose guest is not on the host. It gives a line unless the log says so already.
+[[nodiscard]] Fact not_on_the_host(Nanos utc);
 
 [[nodiscard]] nlohmann::json describe(const Fact& fact);
 [[nodiscard]] std::optional<Fact> fact_in(const nlohmann::json& entry);  // Empty if it is damaged.
@@ -74,6 +84,7 @@ class Watch {
   std::vector<Fact> facts_;
   std::vector<Fact> last_facts_;
   std::optional<LastSynced> last_synced_;
+  Nanos outside_since_ = Nanos::max();
   bool is_blank_ = false;  // At the last look, no agent had reported in the region.
 };
 

@@ -36,10 +36,14 @@ void Writer::add(const std::string& guest, nlohmann::json event) {
 }
 
 void Writer::add_sighting(const std::string& guest, Sighting sighting) {
-  if (!sighting.account && sighting.outside == Reason::kNone) return;
+  if (!sighting.account && !sighting.roll && sighting.outside == Reason::kNone) return;
   std::vector<Sighting>& waiting = waiting_.sightings[guest];
   waiting.push_back(std::move(sighting));
-  if (waiting.size() > kMostSightings) waiting.erase(waiting.begin());
+  if (waiting.size() <= kMostSightings) return;
+  // The oldest stays, since a later one accounts only for the time since one that the record has.
+  auto spare = waiting.begin() + 1;
+  while (spare + 1 != waiting.end() && !adds_nothing(spare[-1], *spare, spare[1])) ++spare;
+  waiting.erase(spare + 1 == waiting.end() ? waiting.begin() + 1 : spare);
 }
 
 void Writer::collect() {
@@ -79,7 +83,8 @@ std::map<std::string, Writer::Texts> Writer::unwritten() const {
 
 void Writer::start_batch(bool with_all_sightings) {
   const auto is_due = [&](const auto& guest) {
-    return with_all_sightings || waiting_.lines.contains(guest.first);
+    return with_all_sightings || waiting_.lines.contains(guest.first) ||
+           (guest.first.empty() && !waiting_.lines.empty());
   };
   Batch batch{waiting_.lines};
   std::ranges::copy_if(waiting_.sightings, std::inserter(batch.sightings, batch.sightings.end()), is_due);

@@ -80,13 +80,23 @@ class EventLog final : public Service {
       record(newest);
   }
 
+  // By the counter since the last exchange, unless that may have frozen or leapt. The agent's own round may
+  // be yet to come, and the error would pass for a step of the system clock.
+  [[nodiscard]] records::Dated reference_now() const {
+    const records::GuestReport newest = context_.report();
+    if (newest.error == kUnbounded) return {};
+    const auto region = context_.region();
+    const records::HostStatus& host = region->as<transport::GuestRegion>().host_status;
+    const HostTime published = host_time(host.host_time_ns.load());
+    const Nanos age = context_.counter() - newest.paired_counter;
+    const HostTime time = newest.paired_host + age;
+    const bool holds = std::chrono::abs(age) <= events::kLongestLag && host.marker.load() == newest.marker &&
+                       published <= time + events::kDatingError;
+    return holds ? records::Dated{newest.epoch, time} : records::Dated{};
+  }
+
   void record(const records::GuestReport& report) {
-    const auto now = events::Moment::now([&] {
-      // A leap that no round has seen yet would pass for a step of the system clock.
-      const Nanos age = context_.counter() - report.paired_counter;
-      if (std::chrono::abs(age) > events::kLongestLag) return records::Dated{};
-      return records::Dated{report.epoch, report.paired_host + age};
-    });
+    const auto now = events::Moment::now([this] { return reference_now(); });
     events::Sighting sighting = events::Sighting::of(report, now);
     if (report.rounds == 0 || events::has_news(report, context_.report()))
       sighting.outside = events::Reason::kNone;

@@ -13,7 +13,9 @@
 #include "events/files.h"
 #include "events/handover.h"
 #include "events/ledger.h"
+#include "events/roll.h"
 #include "platform/detached.h"
+#include "platform/file_facts.h"
 #include "platform/held_folder.h"
 #include "regions/entries.h"
 
@@ -22,12 +24,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A report holds its last few dropouts with their own times, so looking more often would show no more.
-constexpr auto kPeriod = std::chrono::seconds{1};
 constexpr auto kPaceOfRecords = std::chrono::milliseconds{3500};  // Every fourth look.
 constexpr std::size_t kMostBytesForAGuest = std::size_t{256} << 10;
 constexpr std::ptrdiff_t kMostWaitingFacts = 512;  // A dropout gives up to four.
-constexpr std::ptrdiff_t kMostDepartedGuests = 256;
+// At a boot of the host, all of its guests seem to have left.
+constexpr std::size_t kMostLogs = transport::kMaxGuests + 256;
+constexpr int kLooksToATidying = 4;
 
 void log_facts(const fs::path& log, const events::Writer::Texts& entries) {
   std::vector<events::Fact> facts;
@@ -49,37 +51,76 @@ void log_facts(const fs::path& log, const events::Writer::Texts& entries) {
   if (!lines.empty() || !logged) events::append_events(log, lines, kMostBytesForAGuest);
 }
 
-// Makes the folder of logs, and deletes those of all but the last guests to leave. Returns those guests.
-std::vector<std::string> tidy_logs(const fs::path& logs, const std::set<std::string>& present) try {
+// The logs of the guests that are not on the host.
+struct Departed {
+  std::map<std::string, std::uint64_t> imprints;
+  // Those that have changed, as at a restore, and so may not say that their guests left.
+  std::vector<std::string> changed;
+  std::string error;
+};
+
+bool was_ever_synced(const fs::path& log) try {
+  return fs::exists(log / "events.jsonl") ||
+         std::ranges::count(events::read_record(events::record_file(log)), events::Stretch::Kind::kSynced,
+                            &events::Stretch::kind) > 0;
+} catch (const std::runtime_error&) {
+  return true;
+}
+
+// Makes the folder of logs, and deletes those of all but the last guests to leave.
+Departed tidy_logs(const fs::path& logs, const std::set<std::string>& present, const Departed& before) try {
   regions::create_folder(logs);
-  std::vector<std::pair<fs::file_time_type, std::string>> departed;
+  std::vector<std::pair<fs::file_time_type, std::string>> found;
   for (const std::string& guest : events::logged_guests(logs)) {
     if (present.contains(guest)) continue;
     const fs::path log = events::log_folder(logs, guest);
     std::error_code never_written;
-    departed.emplace_back(std::max(fs::last_write_time(log / "events.jsonl", never_written),
-                                   fs::last_write_time(events::record_file(log), never_written)),
-                          guest);
+    found.emplace_back(std::max(fs::last_write_time(log / "events.jsonl", never_written),
+                                fs::last_write_time(events::record_file(log), never_written)),
+                       guest);
   }
-  std::ranges::sort(departed, std::greater{});
-  std::vector<std::string> kept;
-  for (const auto& [date, guest] : departed) {
-    if (std::ssize(kept) < kMostDepartedGuests) {
-      kept.push_back(guest);
-    } else {
-      platform::in_held_folder(events::log_folder(logs, guest),
-                               [](const fs::path& held) { fs::remove_all(held); });
+  std::ranges::sort(found, std::greater{});
+  Departed kept;
+  for (const auto& [date, guest] : found) {
+    const fs::path log = events::log_folder(logs, guest);
+    if (present.size() + kept.imprints.size() >= kMostLogs) {
+      platform::in_held_folder(log, [](const fs::path& held) { fs::remove_all(held); });
+      continue;
     }
+    const std::uint64_t imprint = kept.imprints[guest] =
+        platform::imprint_of(platform::facts_of(log / "events.jsonl")) +
+        platform::imprint_of(platform::facts_of(events::record_file(log)));
+    if ((!before.imprints.contains(guest) || before.imprints.at(guest) != imprint) && was_ever_synced(log))
+      kept.changed.push_back(guest);
   }
   return kept;
 } catch (const std::exception& error) {
-  spdlog::warn("cannot read the event log: {}", error.what());
-  return {};
+  if (before.error != error.what()) spdlog::warn("cannot read the event log: {}", error.what());
+  return {.error = error.what()};
 }
 
+std::set<std::string> names_in(const std::vector<GuestView>& guests) {
+  std::set<std::string> names;
+  std::ranges::transform(guests, std::inserter(names, names.end()), &GuestView::name);
+  return names;
+}
+
+// Appends those of `more` whose regions are new.
+void add_regions(std::vector<GuestView>& guests, std::vector<GuestView> more) {
+  if (more.empty()) return;
+  std::set<const platform::Mapping*> known;
+  for (const GuestView& guest : guests) known.insert(guest.region.get());
+  std::erase_if(more, [&](const GuestView& guest) { return known.contains(guest.region.get()); });
+  std::ranges::move(more, std::back_inserter(guests));
+}
+
+// What has no guest's name is the host's own: the dropouts of UTC, and the roll.
 events::Writer::Disk disk_of(const fs::path& logs) {
   return {[logs](const auto& guest, const auto& facts) { log_facts(events::log_folder(logs, guest), facts); },
-          [logs](const auto& guest) { return events::record_file(events::log_folder(logs, guest)); },
+          [logs](const auto& guest) {
+            return guest.empty() ? events::roll_file(logs)
+                                 : events::record_file(events::log_folder(logs, guest));
+          },
           kPaceOfRecords, kMostWaitingFacts};
 }
 
@@ -91,6 +132,12 @@ class EventLog final : public Service {
         writer_(disk_of(logs_)),
         handover_(context.options.regions),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+  // A guest may come and go between two looks.
+  void guests_changed() override {
+    const std::scoped_lock lock(joining_);
+    add_regions(joined_, context_.guests());
+  }
 
  private:
   void run(const std::stop_token& stop) {
@@ -104,7 +151,7 @@ class EventLog final : public Service {
       look();
       point_to_logs();
       writer_.write();
-      stopped.wait_for(lock, stop, kPeriod, [] { return false; });
+      stopped.wait_for(lock, stop, events::kLookPeriod, [] { return false; });
     }
     look();
   }
@@ -125,11 +172,13 @@ class EventLog final : public Service {
 
   void look() {
     writer_.collect();
-    const std::vector<GuestView> before = std::exchange(guests_, context_.monitored());
-    if (!has_tidied_ ||
-        !std::ranges::equal(before, guests_, [](const GuestView& one, const GuestView& other) {
-          return one.name == other.name && one.region == other.region;
-        }))
+    std::unique_lock lock(joining_);
+    std::vector<GuestView> joined = std::exchange(joined_, {});
+    lock.unlock();
+    std::vector<GuestView> before = std::exchange(guests_, context_.monitored());
+    add_regions(before, std::move(joined));
+    call_roll(before);
+    if (looks_ == 0 || !std::ranges::equal(before, guests_, {}, &GuestView::region, &GuestView::region))
       follow_guests(before);
     for (const GuestView& guest : guests_) {
       const auto look = events::Look::at(guest.region->as<transport::GuestRegion>());
@@ -137,15 +186,40 @@ class EventLog final : public Service {
       log(guest.name, guest.deleted ? watch.observe_deleted(look) : watch.observe(look));
       writer_.add_sighting(guest.name, look.sighting(guest.deleted));
     }
-    // A guest may have left in a dropout, before this daemon's time.
-    if (platform::is_ready(tidying_)) {
-      for (const std::string& guest : tidying_.get()) {
-        if (!has_swept_ && !watches_.contains(guest)) log(guest, events::Watch().found_gone(utc_now()));
-      }
-      has_swept_ = true;
-    }
+    tidy();
     copy_utc_dropouts();
     handover_.keep(watches_, writer_);
+  }
+
+  // `since_last_look` has all that were there at any time since then.
+  void call_roll(const std::vector<GuestView>& since_last_look) {
+    std::set<std::string_view> names;
+    const auto count_with = [&](const std::vector<GuestView>& guests) {
+      for (const GuestView& guest : guests) {
+        if (!guest.deleted) names.insert(guest.name);
+      }
+      return names.size();
+    };
+    const std::size_t present = count_with(guests_);
+    const Nanos last_call = std::exchange(called_, read_clock(CLOCK_BOOTTIME));
+    const Nanos now = utc_now();
+    // A daemon that was held up may have missed a guest.
+    if (const Nanos gap = read_clock(CLOCK_BOOTTIME) - last_call; looks_ > 0 && gap < 2 * events::kLookPeriod)
+      writer_.add_sighting(
+          "", events::roll_call({now - gap - events::kDatingError, now}, count_with(since_last_look)));
+    writer_.add_sighting(
+        "", events::roll_call({events::unchanged_since(context_.options.regions), now}, present));
+  }
+
+  void tidy() {
+    if (platform::is_ready(tidying_)) departed_ = tidying_.get();
+    for (const std::string& guest : std::exchange(departed_.changed, {})) {
+      if (!watches_.contains(guest)) log(guest, {events::not_on_the_host(utc_now())});
+    }
+    if (looks_++ % kLooksToATidying != 0 || tidying_.valid()) return;
+    tidying_ = platform::run_detached([logs = logs_, present = names_in(guests_), before = departed_] {
+      return tidy_logs(logs, present, before);
+    });
   }
 
   void copy_utc_dropouts() {
@@ -162,28 +236,22 @@ class EventLog final : public Service {
   }
 
   void follow_guests(const std::vector<GuestView>& before) {
-    std::set<std::string> present;
+    const std::set<std::string> present = names_in(guests_);
     std::set<const platform::Mapping*> regions;
-    for (const GuestView& guest : guests_) {
-      present.insert(guest.name);
-      regions.insert(guest.region.get());
-    }
+    for (const GuestView& guest : guests_) regions.insert(guest.region.get());
     // A guest may have had a fault since the last look, so its region is read once more before it is let go.
     for (const GuestView& left : before) {
       if (regions.contains(left.region.get())) continue;
       const auto look = events::Look::at(left.region->as<transport::GuestRegion>());
       events::Watch& watch = watches_[left.name];
       log(left.name, present.contains(left.name) ? watch.region_replaced(look) : watch.region_gone(look));
-      writer_.add_sighting(left.name, {look.now.utc, look.sighting().account});
+      writer_.add_sighting(left.name,
+                           {.utc = look.now.utc, .account = look.sighting().account, .boot = look.now.boot});
     }
     for (auto& [name, watch] : watches_) {
       if (!present.contains(name)) log(name, watch.found_gone(utc_now()));
     }
     std::erase_if(watches_, [&](const auto& watch) { return !present.contains(watch.first); });
-
-    if (!tidying_.valid())
-      tidying_ = platform::run_detached([logs = logs_, present] { return tidy_logs(logs, present); });
-    has_tidied_ |= tidying_.valid();
   }
 
   void log(const std::string& guest, const std::vector<events::Fact>& facts) {
@@ -196,9 +264,12 @@ class EventLog final : public Service {
   events::Handover handover_;
   events::Watches watches_;
   std::vector<GuestView> guests_;  // At the last look.
-  std::future<std::vector<std::string>> tidying_;
-  bool has_tidied_ = false;  // The tool takes a missing folder for lost logs.
-  bool has_swept_ = false;
+  std::mutex joining_;
+  std::vector<GuestView> joined_;  // All that were there at any change since.
+  std::uint64_t looks_ = 0;
+  Nanos called_{};  // The roll, by CLOCK_BOOTTIME.
+  std::future<Departed> tidying_;
+  Departed departed_;
   std::uint64_t id_ = random_word();  // Each daemon counts the dropouts of UTC from 1.
   UtcDropouts utc_dropouts_;
   std::jthread thread_;

@@ -84,5 +84,31 @@ TEST_F(GuestHistoryTest, ALogThatEndsInOneDropoutDoesNotSpeakForTheNext) {
   EXPECT_THAT(gaps({110s, 112s}), testing::ElementsAre(Period{110s, 112s}));
 }
 
+TEST_F(GuestHistoryTest, ALineThatAHeldClockDatesLateIsListedForAllOfItsDropout) {
+  const nlohmann::json line{{"to", "HOLDOVER"}, {"cause", "marker"}, {"began_ns", 5},
+                            {"time_ns", 5},     {"age_ns", 0},       {"logged_utc_ns", Nanos{115s}.count()}};
+  append_events(state.path(), {line.dump()}, 1 << 20);
+  keeps_lines = false;
+  leave(105s);
+  come_back(116s);
+  EXPECT_EQ(guest_history(state.path(), "", {{107s, 110s}}).events.size(), 1);
+}
+
+TEST_F(GuestHistoryTest, LinesThatGiveNoAgeAreDatedByThePromptest) {
+  const auto log = [&](Nanos time, Nanos logged, nlohmann::json line) {
+    line.update({{"time_ns", time.count()}, {"logged_utc_ns", logged.count()}, {"epoch", 1}});
+    append_events(state.path(), {line.dump()}, 1 << 20);
+  };
+  log(10s, 510s + 1ms, {{"to", "HOLDOVER"}, {"cause", "marker"}, {"began_ns", Nanos{9900ms}.count()}});
+  log(10s + 50ms, 510s + 900ms,
+      {{"to", "SYNCED"}, {"cause", "bound_proved"}, {"length_ns", Nanos{150ms}.count()}});
+  const Claims claims = guest_history(state.path(), "", {{500s, 520s}}).claims.at("");
+  EXPECT_EQ(judge(claims, {509s, 509s + 800ms}).size(), 1);
+  EXPECT_EQ(judge(claims, {509s + 800ms, 510s}).at(0).verdict, Verdict::kUnknown);
+  const Part dropout = judge(claims, {509s + 910ms, 520s}).at(0);
+  EXPECT_EQ(dropout.verdict, Verdict::kBad);
+  EXPECT_LT(std::chrono::abs(dropout.period.until - (510s + 50ms)), 5ms);
+}
+
 }  // namespace
 }  // namespace cotime::events

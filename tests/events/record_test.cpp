@@ -5,8 +5,10 @@
 #include <fstream>
 #include <functional>
 #include <random>
+#include <thread>
 
 #include "events/verdict.h"
+#include "events/writer.h"
 #include "support/fake_agent.h"
 #include "support/scratch_folder.h"
 
@@ -29,14 +31,18 @@ struct RecordedGuest {
 
   [[nodiscard]] RecordedGuest twin() const { return *this; }
 
+  [[nodiscard]] Moment moment(Nanos time) const {
+    return {time + offset - paused, HostTime{time}, kTimescale, {boot_id, offset}};
+  }
+
   // Just after an answered round.
   Sighting sighting(Nanos time) {
     report.time = report.paired_host = HostTime{time};
-    return Sighting::of(report, {time + offset, HostTime{time}, kTimescale});
+    return Sighting::of(report, moment(time));
   }
   void look(Nanos time) { extend(record, sighting(time)); }
   void look_with_no_round(Nanos time, Reason presumed = Reason::kNone) {
-    extend(record, Sighting::of(report, {time + offset, HostTime{time}, kTimescale}, presumed));
+    extend(record, Sighting::of(report, moment(time), presumed));
   }
   void drop_out(Nanos began, Nanos length, Cause cause = Cause::kMarker) {
     report.history.numbered(++report.dropouts) = {cause, HostTime{began}, length};
@@ -58,6 +64,8 @@ struct RecordedGuest {
 
   records::GuestReport report = synced_report();
   Nanos offset{};
+  Nanos paused{};  // For so long, the machine's own clocks have stood still.
+  std::uint64_t boot_id = 0;
   std::vector<Stretch> record;
 };
 
@@ -167,7 +175,7 @@ TEST_F(RecordTest, TheHoldoverBeforeADropoutIsGoodOnceAnExchangeHasConfirmedIt) 
   EXPECT_EQ(story(), "good 100, agent_down 130, good 140, not_watched 141");
 }
 
-TEST_F(RecordTest, WhatNoExchangeConfirmedBeforeADropoutIsUnknownButHasNoEventMissing) {
+TEST_F(RecordTest, WhatNoExchangeConfirmedBeforeADropoutGetsNoAllClear) {
   drop_out(130s, 10s, Cause::kAgentDown);
   drop_out(150s, 10s, Cause::kAgentDown);
   drop_out(170s, kUnbounded);
@@ -178,7 +186,8 @@ TEST_F(RecordTest, WhatNoExchangeConfirmedBeforeADropoutIsUnknownButHasNoEventMi
             "unconfirmed 168, not_watched 170");
   const Claims claims = claims_of(record);
   EXPECT_EQ(judge(claims, {126s, 129s}).at(0).verdict, Verdict::kUnknown);
-  EXPECT_THAT(unaccounted(claims, {101s, 129s}), testing::IsEmpty());
+  EXPECT_THAT(unaccounted(claims, {101s, 124s}), testing::IsEmpty());
+  EXPECT_THAT(unaccounted(claims, {126s, 129s}), testing::ElementsAre(Period{126s, 129s}));
 }
 
 TEST_F(RecordTest, AfterALostPageNothingIsGoodUntilEveryHandleHasFollowed) {
@@ -218,9 +227,73 @@ TEST_F(RecordTest, TimeThatComesTwiceIsGoodOnlyIfNeitherPassSpeaksAgainstIt) {
   look(201s);
   drop_out(230s, 5s);
   look(300s);
-  EXPECT_EQ(
-      story(),
-      "good 100, marker 160, good 165, marker 180, good 185, clock_stepped 200, good 201, not_watched 250");
+  EXPECT_EQ(story(),
+            "good 100, clock_stepped 150, good 151, marker 160, good 165, marker 180, good 185, "
+            "clock_stepped 200, good 201, not_watched 250");
+}
+
+TEST_F(RecordTest, ASecondPassIsNotGoodByTheProofOfTheFirst) {
+  boot_id = 1;
+  look(200s);
+  offset = -50s;
+  look(201s);
+  look(210s);
+  for (const Nanos time : {220s, 225s, 230s}) look_with_no_round(time, Reason::kAgentSilent);
+  EXPECT_THAT(story(), testing::StartsWith("good 100, clock_stepped 150, good 151, clock_stepped 160, "
+                                           "agent_silent 170, clock_stepped 180, not_watched 200"));
+}
+
+TEST_F(RecordTest, AFirstPassIsNotGoodByTheProofOfTheSecond) {
+  boot_id = 1;
+  for (const Nanos time : {190s, 195s, 200s}) look_with_no_round(time, Reason::kAgentSilent);
+  ++boot_id;
+  ++report.first_agent_id;
+  offset = -150s;
+  look(300s);
+  look(400s);
+  EXPECT_EQ(story(),
+            "good 100, not_watched 101, clock_stepped 150, agent_silent 190, good 200, not_watched 250");
+}
+
+TEST_F(RecordTest, AReaderFindsAStepThatNoWriterSaw) {
+  const ScratchFolder folder;
+  boot_id = 1;
+  extend_record(record_file(folder.path()), {sighting(101s), sighting(200s)});
+  offset = -50s;
+  record = read_record(record_file(folder.path()), moment(900s));
+  EXPECT_THAT(story(), testing::StartsWith("good 100, clock_stepped 150"));
+}
+
+TEST_F(RecordTest, ASystemClockThatStoodStillPutsNoOtherTimeInDoubt) {
+  boot_id = 1;
+  look(200s);
+  paused = 50s;
+  look(251s);
+  look(350s);
+  EXPECT_EQ(story(), "good 100, clock_stepped 200, good 201, not_watched 300");
+}
+
+TEST_F(RecordTest, ANewEpochMayHaveLeftHandlesBehindThoughNoDropoutSaysSo) {
+  report.epoch += 1ULL << 32U;
+  drop_out(105s, 1s, Cause::kAgentDown);
+  report.all_followed = HostTime{107s};
+  look(109s);
+  EXPECT_EQ(story(), "good 100, old_page 101, agent_down 105, old_page 106, good 107, not_watched 109");
+}
+
+TEST_F(RecordTest, ADiskThatIsLateFromTheBootCostsNoCalmTime) {
+  const ScratchFolder folder;
+  const auto file = record_file(folder.path());
+  Writer writer({.record_file = [file](const auto& /*guest*/) { return std::filesystem::path{file}; }});
+  writer.add_sighting("", sighting(100s - 1ms));
+  for (Nanos time = 101s; time <= 300s; time += 1s) {
+    if (time % 20s == 10s) drop_out(time - 1s, 1s);
+    writer.add_sighting("", sighting(time));
+  }
+  writer.write();
+  for (int wait = 0; wait < 6000 && read_record(file).size() < 2; ++wait) std::this_thread::sleep_for(10ms);
+  const Claims claims = claims_of(read_record(file));
+  for (const Part& part : judge(claims, {101s, 299s})) EXPECT_NE(part.verdict, Verdict::kUnknown);
 }
 
 // Returns when they were, by the system clock.

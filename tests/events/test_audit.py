@@ -1,6 +1,7 @@
 """`cotime audit` on real programs, and on what earlier releases stored."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -11,7 +12,7 @@ from itertools import pairwise
 import pytest
 from counter_file import CounterFile
 from plant import Plant
-from rig import PREFIX, SOURCE, WITH_BINDING, cotime, wait_for
+from rig import PREFIX, SOURCE, WITH_BINDING, cotime, run, wait_for
 
 SECOND = 10**9
 EXIT_CODES = {"good": 0, "bad": 1, "unknown": 3}
@@ -168,6 +169,23 @@ def test_an_earlier_releases_log_gives_its_dropouts_and_nothing_good(release, ma
     told = story(0, 4 * 10**18, "--state", shutil.copytree(stored, tmp_path / machine))
     assert ("bad", "marker") in told and ("good", None) not in told
     assert told[0][0] == told[-1][0] == "unknown"
+
+
+@pytest.mark.parametrize("machine, causes", [
+    ("host", ["marker", "agent_silent"]),
+    ("guest", ["agent_started", "clock_set", "bound_proved", "marker", "bound_proved"])])
+def test_what_the_last_release_stored_keeps_its_lines_and_its_verdicts(machine, causes):
+    """`verdicts.json` has the answers of that release's own tool."""
+    stored = SOURCE / "tests/packaging/fixtures/stored-by-0.6.0"
+    place = "--state", stored / machine
+    assert [event["cause"] for event in json.loads(cotime("events", *place, "--json").stdout)] == causes
+    stretches = json.loads((stored / "verdicts.json").read_text())[machine]
+    assert {stretch["verdict"] for stretch in stretches} == {"good", "bad"}
+    for stretch in stretches:
+        period = ["--since", text_of(stretch["since_utc_ns"]), "--until", text_of(stretch["until_utc_ns"])]
+        later = {"LD_PRELOAD": str(PREFIX / "tests/other-host.so"), "OTHER_UTC": f"{2 * 10**18} 0"}
+        run(PREFIX / "bin/cotime", "audit", *place, *period, expect=EXIT_CODES[stretch["verdict"]],
+            env=os.environ | later)
 
 
 def test_a_question_that_makes_no_sense_is_refused(tmp_path):

@@ -219,6 +219,44 @@ TEST_F(WatchTest, AGuestThatGoesBackToASnapshotErasesNoHistory) {
   EXPECT_EQ(lines.size(), 2);
 }
 
+TEST_F(WatchTest, AnOldReportOfAnUnboundedClockDatesItsDropoutsRightly) {
+  recover(Cause::kDaemonSilent, 2s, 3s);
+  report.history.numbered(++report.dropouts) = {Cause::kMarker, HostTime{6s}};
+  report.time = HostTime{6s};
+  report.status = 1;
+  report.error = kUnbounded;
+  EXPECT_THAT(look(16s), ElementsAre("daemon_silent 2+3", "marker 6+"));
+}
+
+TEST_F(WatchTest, ARegionThatIsBeingLetGoBlamesNoReference) {
+  region->host_status.make_void();
+  const Look last = Look::at(*region);
+  EXPECT_THAT(log(watch.observe(last)), IsEmpty());
+  EXPECT_EQ(last.sighting().outside, Reason::kNone);
+}
+
+TEST_F(WatchTest, ADropoutThatARestoreReopensGetsNoLength) {
+  lines.push_back({{7, true, 1}, "agent_silent", kUtcOffset - 50s, {}, 0, kUtcOffset - 49s});
+  report.history.numbered(0).length = 0s;
+  recover(Cause::kMarker, 5s, 1s);
+  EXPECT_THAT(look(10s), ElementsAre("agent_silent -50+", "marker 5+1"));
+  EXPECT_THAT(standing(lines).at(0).ended_by, testing::Optional(testing::Lt(kUtcOffset + 1s)));
+}
+
+TEST_F(WatchTest, ALogThatLacksItsGuestsLeavingGetsOneLine) {
+  log({not_on_the_host(kUtcOffset + 5s)});
+  EXPECT_THAT(log({not_on_the_host(kUtcOffset + 9s)}), ElementsAre("guest_missing 5+"));
+  watch = Watch();
+  EXPECT_THAT(look(20s), ElementsAre("guest_missing 5+15"));
+}
+
+TEST_F(WatchTest, ALeapsWrongStretchIsListedOnce) {
+  report.wrong = {1, HostTime{3s}, HostTime{1h}};
+  look(6s);
+  report.wrong.until = HostTime{7s};
+  EXPECT_EQ(look(8s).size(), 1);
+}
+
 TEST_F(WatchTest, AStretchThatWasFoundWrongIsListed) {
   report.wrong = {1, HostTime{3s}, HostTime{5s}};
   EXPECT_THAT(look(6s), ElementsAre("found_wrong 3+2"));

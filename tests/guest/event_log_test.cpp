@@ -7,6 +7,7 @@
 
 #include "control/control.h"
 #include "events/files.h"
+#include "events/record.h"
 #include "regions/regions.h"
 #include "rounds/timetable.h"
 #include "support/scratch_folder.h"
@@ -76,6 +77,27 @@ TEST_F(LogInACrowd, ADropoutDoesNotWaitForTheCrowd) {
   show(clock::Status::kHoldover);
   tick_until_written(3);
   EXPECT_EQ(looks_at_the_crowd_, 0);
+}
+
+// The counter has stood still for 30 s, and the report is from before that.
+TEST_F(LogInACrowd, NoLookIsDatedByACounterThatAMarkerHasVoided) {
+  using namespace std::chrono_literals;
+  records::GuestReport& report = round_.report;
+  report.error = 400ns;
+  report.epoch = 1;
+  report.history.numbered(0).length = 99s;
+  report.time = report.paired_host = HostTime{100s};
+  auto& marker = region_->as<transport::GuestRegion>().host_status.marker;
+  ++marker;
+  log_->on_round(round_);
+  report.marker = marker;
+  report.time = report.paired_host = HostTime{130s};
+  tick_until_written(2);
+  std::vector<events::Stretch> record;
+  for (int wait = 0; wait < 6000 && record.empty(); ++wait, std::this_thread::sleep_for(10ms))
+    record = events::read_record(events::record_file(options_.state));
+  ASSERT_FALSE(record.empty());
+  EXPECT_EQ(record[0].reached, HostTime{130s});
 }
 
 }  // namespace

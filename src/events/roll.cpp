@@ -1,0 +1,37 @@
+#include "events/roll.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "platform/file_facts.h"
+
+namespace cotime::events {
+
+std::filesystem::path roll_file(const std::filesystem::path& logs) { return logs / "roll"; }
+
+Sighting roll_call(const Period& period, std::size_t guests) {
+  return {.utc = period.until, .roll = {{period, static_cast<std::uint32_t>(guests)}}};
+}
+
+Nanos unchanged_since(const std::filesystem::path& regions) {
+  constexpr Nanos kLongestTick = std::chrono::milliseconds{10};  // The kernel dates a change by its last one.
+  const struct stat facts = platform::facts_of(regions);
+  if (facts.st_nlink == 0) return Nanos::max();
+  return std::chrono::seconds{facts.st_ctim.tv_sec} + Nanos{facts.st_ctim.tv_nsec} + kLongestTick;
+}
+
+Periods with_unknown_guests(const std::vector<Stretch>& roll, const std::vector<Periods>& stays,
+                            Periods before_rolls, const Period& window) {
+  Periods called = std::move(before_rolls);
+  Periods short_of_one;
+  for (const Stretch& call : roll) {
+    const Period part = call.period.within(window);
+    if (call.kind != Stretch::Kind::kRoll || part.is_empty()) continue;
+    const auto known =
+        std::ranges::count_if(stays, [&](const Periods& stay) { return overlaps(stay, part); });
+    (std::cmp_less(known, call.tag) ? short_of_one : called).push_back(part);
+  }
+  return without({window}, without(merged(std::move(called)), merged(std::move(short_of_one))));
+}
+
+}  // namespace cotime::events

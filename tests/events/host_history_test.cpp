@@ -1,0 +1,52 @@
+#include <gmock/gmock.h>
+
+#include "events/files.h"
+#include "events/history.h"
+#include "events/incident.h"
+#include "support/scratch_folder.h"
+
+namespace cotime::events {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HostHistoryTest : public testing::Test {
+ protected:
+  void log(const Incident& incident, Nanos logged) const {
+    nlohmann::json line = describe(incident);
+    line["logged_utc_ns"] = logged.count();
+    append_events(log_folder(logs.path(), "press"), {line.dump()}, 1 << 20);
+  }
+
+  [[nodiscard]] History ask(const Period& period) const {
+    return host_history(logs.path(), "", "", {period});
+  }
+
+  ScratchFolder logs{"/dev/shm"};
+};
+
+TEST_F(HostHistoryTest, AGuestThatLeftUnseenIsAskedAboutUntilItWasFoundGone) {
+  log({{1, true, 1}, std::string(kGuestMissing), 100s}, 200s);
+  EXPECT_TRUE(ask({150s, 160s}).claims.contains("press"));
+  EXPECT_FALSE(ask({201s, 210s}).claims.contains("press"));
+}
+
+TEST_F(HostHistoryTest, LinesThatWereNotReadAreNotMissing) {
+  for (std::uint64_t number = 1; number <= 30; ++number) {
+    const Nanos began = number * 10s;
+    log({{1, true, number}, "marker", began}, began);
+    log({{1, true, number}, "marker", began, 5s}, began + 5s);
+  }
+  const History history = ask({62s, 1000s});
+  ASSERT_EQ(history.events.size(), 25);
+  EXPECT_FALSE(history.events[0].contains("missed"));
+}
+
+TEST_F(HostHistoryTest, AWrongStretchHadEndedWhenItWasLogged) {
+  log({{1, false, 1}, std::string(kWrongCause), 100s, 1h}, 101s);
+  EXPECT_EQ(ask({0s, 1000s}).events.at(0).at("length_ns"), Nanos{1s}.count());
+  EXPECT_THAT(ask({102s, 1000s}).events, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace cotime::events
