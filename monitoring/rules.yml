@@ -63,11 +63,12 @@ groups:
         annotations:
           summary: "The time daemon of {{ $labels.instance }} has lost its source, or cannot be asked"
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostsourcelost
+      # The metric also holds chronyd's stratum, and 0 for a master that does not announce itself.
+      - record: instance:cotime_grandmaster:class
+        expr: cotime_host_source_class > 0 and on (instance) cotime_host_source_info{program="ptp4l"}
       # If a switch or another host takes a dead grandmaster's place, ptp4l still follows something.
       - alert: CotimeGrandmasterDegraded
-        expr: >-
-          cotime_host_source_class > min_over_time(cotime_host_source_class[1d])
-          and on (instance) cotime_host_source_info{program="ptp4l"}
+        expr: instance:cotime_grandmaster:class > min_over_time(instance:cotime_grandmaster:class[1d])
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -104,13 +105,26 @@ groups:
 
   - name: cotime-guests
     rules:
-      # A guest's counts outlast its agent, and start again only when it boots. The second line bridges a host's
-      # outage, and the third is for a daemon of release 0.3.0, which has no boot id. A revert to a snapshot lowers
-      # the counts too, and `increase` would take all that is left for new. So the alerts ask for a change upward.
-      - record: guest:cotime_rebooted:5m
+      # When each boot was last seen, for 90 days. One that comes back was restored from a snapshot.
+      - record: guest:cotime_boot:timestamp
+        expr: >-
+          time() * count_values without () ("boot", cotime_guest_boot_id)
+          or last_over_time(guest:cotime_boot:timestamp[1h]) > time() - 90 * 86400
+      # The second line bridges a host's outage.
+      - record: guest:cotime_boot_changed:5m
         expr: >-
           changes(cotime_guest_boot_id[5m]) > 0
           or cotime_guest_boot_id != last_over_time(cotime_guest_boot_id[1h] offset 5m)
+      - record: guest:cotime_boot_returned:5m
+        expr: >-
+          guest:cotime_boot_changed:5m and on (instance, guest)
+          (count_values without () ("boot", cotime_guest_boot_id) and on (boot) guest:cotime_boot:timestamp offset 6m)
+      # A guest's counts outlast its agent, and start again only when it boots. The second line
+      # is for a daemon of release 0.3.0, which has no boot id. A revert to a snapshot lowers
+      # the counts too, and `increase` would take all that is left for new. So the alerts ask for a change upward.
+      - record: guest:cotime_rebooted:5m
+        expr: >-
+          guest:cotime_boot_changed:5m unless guest:cotime_boot_returned:5m
           or resets(cotime_guest_rounds_total[5m]) > 0 unless last_over_time(cotime_guest_boot_id[5m])
       - record: instance:cotime_scraped:timestamp
         expr: max by (instance) (timestamp(up{job="cotime"}) and up{job="cotime"} == 1)
@@ -121,11 +135,14 @@ groups:
           or instance:cotime_scraped:timestamp * 0 + 300
       # A counter, so that it also fires for a dropout that began and ended between two scrapes.
       # After a reboot the whole count is new, even if it is the same as before. The age needs no earlier scrape.
+      # It alone decides after a change of boot, which may be a revert to one that was never seen.
       - alert: CotimeGuestDroppedOut
         expr: >-
-          changes(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m])
+          (changes(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m])
           > resets(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m])
-          or cotime_guest_dropouts_by_cause_total{cause!="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m
+          or cotime_guest_dropouts_by_cause_total{cause!="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m)
+          unless (cotime_guest_since_dropout_seconds{cause!="marker"} and on (instance, guest) guest:cotime_boot_changed:5m)
+          unless on (instance, guest) guest:cotime_boot_returned:5m
           or cotime_guest_since_dropout_seconds{cause!="marker"} < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: critical}
         annotations:
@@ -133,8 +150,10 @@ groups:
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestdroppedout
       - alert: CotimeGuestPlannedDropout
         expr: >-
-          increase(cotime_guest_dropouts_by_cause_total{cause="marker"}[5m]) > 0
-          or cotime_guest_dropouts_by_cause_total{cause="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m
+          (increase(cotime_guest_dropouts_by_cause_total{cause="marker"}[5m]) > 0
+          or cotime_guest_dropouts_by_cause_total{cause="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m)
+          unless (cotime_guest_since_dropout_seconds{cause="marker"} and on (instance, guest) guest:cotime_boot_changed:5m)
+          unless on (instance, guest) guest:cotime_boot_returned:5m
           or cotime_guest_since_dropout_seconds{cause="marker"} < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: info}
         annotations:
@@ -142,8 +161,10 @@ groups:
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestplanneddropout
       - alert: CotimeGuestFoundWrong
         expr: >-
-          changes(cotime_guest_wrong_stretches_total[5m]) > resets(cotime_guest_wrong_stretches_total[5m])
-          or cotime_guest_wrong_stretches_total > 0 and on (instance, guest) guest:cotime_rebooted:5m
+          (changes(cotime_guest_wrong_stretches_total[5m]) > resets(cotime_guest_wrong_stretches_total[5m])
+          or cotime_guest_wrong_stretches_total > 0 and on (instance, guest) guest:cotime_rebooted:5m)
+          unless (cotime_guest_since_wrong_stretch_seconds and on (instance, guest) guest:cotime_boot_changed:5m)
+          unless on (instance, guest) guest:cotime_boot_returned:5m
           or cotime_guest_since_wrong_stretch_seconds < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: critical}
         annotations:
@@ -205,9 +226,10 @@ groups:
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestrebooted
       - alert: CotimeGuestAssumptionFalse
         expr: >-
-          changes(cotime_guest_contradictions_total[5m]) > resets(cotime_guest_contradictions_total[5m])
+          (changes(cotime_guest_contradictions_total[5m]) > resets(cotime_guest_contradictions_total[5m])
           or cotime_guest_contradictions_total > 0 and on (instance, guest) guest:cotime_rebooted:5m
-          or cotime_guest_contradictions_total > last_over_time(cotime_guest_contradictions_total[1h] offset 5m)
+          or cotime_guest_contradictions_total > last_over_time(cotime_guest_contradictions_total[1h] offset 5m))
+          unless on (instance, guest) guest:cotime_boot_returned:5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left its envelope or its declared floors"

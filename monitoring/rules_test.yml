@@ -534,3 +534,35 @@ tests:
     promql_expr_test:
       - {expr: 'instance:cotime_scraped:timestamp + 0', eval_time: 22m, exp_samples: [{labels: '{instance="north"}', value: 1320}]}
       - {expr: 'instance:cotime_news:seconds + 0', eval_time: 22m, exp_samples: [{labels: '{instance="north"}', value: 1270}]}
+
+  - name: a stratum is no class
+    interval: 15s
+    input_series:
+      - {series: 'cotime_host_source_class{job="cotime",instance="north"}', values: 2x3 6x24}
+      - {series: 'cotime_host_source_info{job="cotime",instance="north",program="chronyd",source="c"}', values: 1x3 stale}
+      - {series: 'cotime_host_source_info{job="cotime",instance="north",program="ptp4l",source="a"}', values: _x4 1x24}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: CotimeGrandmasterDegraded, exp_alerts: []}
+    promql_expr_test:
+      - {eval_time: 5m, expr: 'min(min_over_time(instance:cotime_grandmaster:class[1d]))', exp_samples: [{value: 6}]}
+
+  # Press goes back to a boot that was seen, and lathe to one from before the monitoring began.
+  - name: a revert to a snapshot of an earlier boot
+    interval: 1m
+    input_series:
+      - {series: 'up{job="cotime",instance="north"}', values: 1x40}
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="press"}', values: 7x9 8x19 7x10}
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="lathe"}', values: 5x29 4x10}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="unmarked_pause"}', values: 1x9 0x19 1x10}
+      - {series: 'cotime_guest_wrong_stretches_total{job="cotime",instance="north",guest="press"}', values: 1x9 0x19 1x10}
+      - {series: 'cotime_guest_contradictions_total{job="cotime",instance="north",guest="press"}', values: 1x9 0x19 1x10}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="lathe",cause="unmarked_pause"}', values: 0x29 1x10}
+      - {series: 'cotime_guest_since_dropout_seconds{job="cotime",instance="north",guest="lathe",cause="unmarked_pause"}', values: _x30 9000+60x10}
+    promql_expr_test:
+      - eval_time: 32m
+        expr: count by (alertname, guest) (max_over_time(ALERTS[5m]))
+        exp_samples: [{labels: '{alertname="CotimeGuestRebooted",guest="lathe"}', value: 1}]
+      - {eval_time: 40m, expr: 'max_over_time(ALERTS{guest="press"}[12m])', exp_samples: []}
+      - {eval_time: 32m, expr: 'count(guest:cotime_boot:timestamp)', exp_samples: [{value: 4}]}
+      - {eval_time: 32m, expr: 'count(guest:cotime_boot_changed:5m)', exp_samples: [{value: 2}]}
+      - {eval_time: 32m, expr: 'count(guest:cotime_boot_returned:5m)', exp_samples: [{value: 1}]}
