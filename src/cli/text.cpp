@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "monitor/describe.h"
+#include "records/translation.h"
 
 namespace cotime::cli {
 
@@ -47,7 +48,16 @@ std::string utc_text(std::int64_t nanoseconds_since_1970, std::size_t decimals) 
                      fmt::format(".{:09}", part).substr(0, decimals == 0 ? 0 : decimals + 1));
 }
 
+bool is_outdated(const nlohmann::json& clock) {
+  return clock.value("age_ns", std::int64_t{0}) > records::kWordLasts.count();
+}
+
 std::string host_clock_text(const nlohmann::json& clock) {
+  if (is_outdated(clock)) {
+    const std::int64_t age = clock.at("age_ns");
+    return age == kUnbounded.count() ? "unknown while this clock has no bound"
+                                     : "unknown, as no daemon has looked at it for " + span_text(age);
+  }
   const std::int64_t error = clock.at("max_error_ns");
   const std::string within =
       error == kUnbounded.count() ? "with no stated error" : "within " + span_text(error);

@@ -25,6 +25,7 @@ namespace cotime::cli {
 
 // Both take a survey's "host_clock". The first says how that stands, on one line.
 [[nodiscard]] std::string host_clock_text(const nlohmann::json& clock);
+[[nodiscard]] bool is_outdated(const nlohmann::json& clock);
 [[nodiscard]] std::string leap_text(const nlohmann::json& clock);
 
 // For what came from a file or another program: every string has its control characters escaped, so that it

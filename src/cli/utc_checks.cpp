@@ -48,6 +48,7 @@ Finding check_host_clock(const json& survey) {
   if (!survey.contains("host_clock"))
     return {"utc", kUnknown, "no daemon reports on the host's system clock"};
   const json& clock = survey.at("host_clock");
+  if (is_outdated(clock)) return {"utc", kUnknown, "the host's system clock is " + host_clock_text(clock)};
   std::vector<Problem> problems;
   if (const std::string state = clock.value("/source/state"_json_pointer, "unknown");
       state != "unknown" && state != "following") {
@@ -77,9 +78,10 @@ Finding check_host_clock(const json& survey) {
          "kernel its state only with rtcsync."});
   }
   if (clock.at("tai_offset_s") == 0) {
-    problems.push_back(
-        {"the host's TAI offset is unset, so there is no TAI",
-         "On the host, give chrony `leapsectz right/UTC`; phc2sys sets the offset by itself."});
+    problems.push_back({"the host's TAI offset is unset, so there is no TAI",
+                        "On the host, give chrony `leapsectz right/UTC`. linuxptp sets the offset only if "
+                        "the grandmaster announces currentUtcOffsetValid and timeTraceable: set those there, "
+                        "or run `ntptime -T 37` on the host at each boot."});
   }
   Finding finding = warn_of("utc", problems, "the host's system clock is " + host_clock_text(clock));
   if (!problems.empty() && clock.at("leap") != 0) finding.detail += "; " + leap_text(clock);

@@ -91,13 +91,13 @@ class ChronyFeed final : public Service {
     const SockSample sample{.system_time = {.tv_sec = micros / 1s, .tv_usec = (micros % 1s).count()},
                             .offset_s = -std::chrono::duration<double>(comparison->offset).count(),
                             .leap = host.leap < 0 ? 2 : host.leap};
-    if (host.synchronized == 0 && send(sample, free_running_))
+    const bool follows = host.synchronized != 0 && host.source.state != COTIME_SOURCE_LOST;
+    if (!follows && send(sample, free_running_))
       return {"feeding", "the host's clock follows nothing, and chronyd is told so", comparison};
     if (!send(sample, address_))
       return {"failing", errno == EAGAIN ? "chronyd is not reading" : std::generic_category().message(errno),
               comparison};
-    return {"feeding",
-            host.synchronized != 0 ? "" : "the host's clock follows nothing, and chronyd cannot be told so",
+    return {"feeding", follows ? "" : "the host's clock follows nothing, and chronyd cannot be told so",
             comparison};
   }
 

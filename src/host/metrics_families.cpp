@@ -98,11 +98,11 @@ void add_utc_dropouts(Families& out, const UtcDropouts& dropouts, HostTime now) 
           dropouts.count == 0 ? kUnbounded : std::max(now - last.began, last.length) - last.length);
 }
 
-void add_system_clock(Families& out, const cotime_standing& clock) {
+void add_system_clock(Families& out, const cotime_standing& clock, bool current) {
   out.add("cotime_host_clock_synchronized", "1 if the host's time daemon says that it follows a source.",
-          clock.synchronized);
+          current ? clock.synchronized : 0);
   out.add("cotime_host_clock_max_error_seconds", "From true UTC, as the time daemon states it.",
-          Nanos{clock.max_error_ns});
+          current ? Nanos{clock.max_error_ns} : kUnbounded);
   out.add("cotime_host_clock_tai_offset_seconds", "TAI less UTC, or 0 if it is unset.", clock.tai_offset_s);
   out.add("cotime_host_clock_leap", "1 if a second is about to be inserted, -1 if deleted.", clock.leap);
   out.add("cotime_host_clock_rate_ratio", "How fast the system clock runs against the reference.",
@@ -202,9 +202,9 @@ std::vector<prometheus::MetricFamily> metric_families(const Options& options, co
                                                       const UtcDropouts& utc_dropouts) {
   Families out;
   add_daemon(out, options, daemon);
-  if (system_clock) add_system_clock(out, *system_clock);
-  // No translation is published during an alarm, so the last one's source may be of any age.
+  // No translation is published during an alarm, so the last one's word may be of any age.
   const bool current = system_clock && daemon.reference == records::ReferenceState::kFine;
+  if (system_clock) add_system_clock(out, *system_clock, current);
   add_source(out, current ? system_clock->source : cotime_source{});
   add_utc_dropouts(out, utc_dropouts, daemon.time);
   for (const monitor::Condition& condition : guests) {

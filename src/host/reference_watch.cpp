@@ -26,12 +26,33 @@ std::uint64_t tick_scale() {
   return measured;
 }
 
+std::optional<ReferenceEvidence> evidence_of(const Reference& reference) {
+  const auto evidence = reference.news().notes->reference.read();
+  return evidence && evidence->timescale == reference.timescale() ? evidence : std::nullopt;
+}
+
+ReferenceEvidence first_evidence(const Reference& reference) {
+  const auto inherited = evidence_of(reference);
+  return inherited ? *inherited : ReferenceEvidence{.tick_scale = tick_scale()};
+}
+
 }  // namespace
 
-HostCounter::HostCounter(const Options& options)
+void alarm_unless_evidenced(const Reference& reference, const PortTable& port_table) {
+  if (!reference.steered()) return;
+  const HostTime checked = evidence_of(reference).value_or(ReferenceEvidence{}).checked;
+  for (const Member& member : port_table.members) {
+    records::HostStatus& status = member.region().host_status;
+    if (status.host_time_ns > ns(checked)) status.raise_alarm();
+  }
+}
+
+HostCounter::HostCounter(const Options& options) : HostCounter(options, tick_scale()) {}
+
+HostCounter::HostCounter(const Options& options, std::uint64_t tick_scale)
     : file_(counter_file_of(options)),
       counter_(file_ ? platform::Counter(file_->as<platform::CounterHeader>())
-                     : platform::Counter(tick_scale())) {}
+                     : platform::Counter(tick_scale)) {}
 
 ReferenceWatch::ReferenceWatch(const Options& options, const Reference& reference,
                                platform::FaultPoints& faults, ReferenceStanding& standing)
@@ -39,8 +60,13 @@ ReferenceWatch::ReferenceWatch(const Options& options, const Reference& referenc
       faults_(faults),
       standing_(standing),
       steering_limit_ppm_(reference.steered() ? options.steering_limit_ppm : 0),
-      counter_(options) {
+      evidence_(first_evidence(reference)),
+      counter_(options, evidence_.tick_scale) {
   proof_.restart(kEnvelope, steering_limit_ppm_);
+  if (evidence_.timescale == 0) return;
+  proof_.inherit(evidence_.proved.at, evidence_.proved.offset, evidence_.proved.frequency);
+  last_check_ = evidence_.proved.at;
+  origin_ = evidence_.origin;
 }
 
 ReferenceStanding::Word ReferenceWatch::check() {
@@ -65,6 +91,9 @@ ReferenceStanding::Word ReferenceWatch::check() {
   if (found == ReferenceState::kFine) {
     const bool over = !word.fine() && word.alarm_owed == 0 && settled() && looks >= looks_needed_;
     if (over) standing_.word_.compare_exchange_strong(word, {.troubles = word.troubles});
+    if (reference_.steered() && word.fine() && settled())
+      news.notes->reference.write(
+          {reference_.timescale(), reference, evidence_.tick_scale, origin_, proof_.latest()});
     return word;  // After a hold-down, the next check is the first to serve.
   }
 

@@ -6,6 +6,8 @@
 //
 // After any trouble, nothing is served until the main thread has looked too, and told the guests whether the
 // timescale and the clock source are still the same.
+//
+// The proof of a steered reference goes on from the last daemon's, since guests' bounds outlast a restart.
 #pragma once
 
 #include <atomic>
@@ -14,6 +16,7 @@
 
 #include "host/cadence.h"
 #include "host/options.h"
+#include "host/port_table.h"
 #include "host/reference.h"
 #include "platform/counter.h"
 #include "platform/fault_points.h"
@@ -28,6 +31,7 @@ namespace cotime::host {
 class HostCounter {
  public:
   explicit HostCounter(const Options& options);
+  HostCounter(const Options& options, std::uint64_t tick_scale);
 
   [[nodiscard]] RawTime now() const { return counter_.now(); }
 
@@ -83,6 +87,7 @@ class ReferenceWatch {
   platform::FaultPoints& faults_;
   ReferenceStanding& standing_;
   double steering_limit_ppm_;
+  ReferenceEvidence evidence_;
   HostCounter counter_;
   sync::Proof proof_;
   RawTime last_check_ = RawTime::min();
@@ -91,5 +96,9 @@ class ReferenceWatch {
   std::int64_t origin_ = 0;
   RawTime last_trouble_{-kHoldDown};
 };
+
+// For a daemon's start. Raises the alarm for each guest that has been served a steered reference later than
+// the notes have evidence of, since nothing can then show that the reference has kept its limit meanwhile.
+void alarm_unless_evidenced(const Reference& reference, const PortTable& port_table);
 
 }  // namespace cotime::host

@@ -27,6 +27,7 @@ Responders::Responders(const Options& options, int priority, const Reference& re
                        const PortTable& port_table, platform::FaultPoints& faults)
     : priority_(priority),
       crew_{options, reference, {options, reference, faults}, {priority_ > 0, reference.now()}} {
+  alarm_unless_evidenced(reference, port_table);
   const auto first = std::make_shared<const PortTable>(port_table);
   const std::size_t count = options.cpu >= 0 ? 1 : kResponders;
   for (std::size_t number = 0; number < count; ++number) {

@@ -15,6 +15,7 @@ using records::TimeSource;
 constexpr int kMostReplies = 256;  // One for each of ptp4l's ports, or of chronyd's sources.
 
 // Management messages: IEEE 1588, clause 15. TIME_STATUS_NP is linuxptp's own.
+constexpr std::uint16_t kDefaultDataSet = 0x2000;
 constexpr std::uint16_t kPortDataSet = 0x2004;
 constexpr std::uint16_t kParentDataSet = 0x2002;
 constexpr std::uint16_t kTimeStatus = 0xC000;
@@ -26,6 +27,8 @@ constexpr std::uint16_t kOurSequence = 0xC071;
 std::array<std::uint8_t, kManagementHeader> get_request(std::uint16_t id, PtpDomain domain) {
   std::array<std::uint8_t, kManagementHeader> request{
       static_cast<std::uint8_t>(domain.transport << 4 | kManagement), 2, 0, kManagementHeader, domain.number};
+  // A transparent clock answers nothing, and passes on to the network whatever lacks this flag, for unicast.
+  request[6] = 1 << 2;
   endian::store_big_u16(&request[30], kOurSequence);
   std::fill_n(&request[34], 10, 0xFF);  // To every port. With no boundary hops, it stays off the network.
   endian::store_big_u16(&request[48], 1);
@@ -38,14 +41,67 @@ bool is_management(const Datagram& message) {
   return message.size() >= kManagementHeader && (message[0] & 0xF) == kManagement && (message[1] & 0xF) == 2;
 }
 
-// Only the ports tell: the other data sets go on naming a grandmaster that is lost.
-bool port_has(const TimeSource& grandmaster, std::span<const std::uint8_t> port) {
-  constexpr std::uint8_t kMaster = 6;
-  constexpr std::uint8_t kSlave = 9;
-  constexpr std::uint8_t kFirstClassThatMayFollow = 128;
-  return port[10] == kSlave || (port[10] == kMaster && endian::load_big_u64(port.data()) == grandmaster.id &&
-                                grandmaster.clock_class < kFirstClassThatMayFollow);
-}
+constexpr std::uint8_t kFirstClassThatMayFollow = 128;
+enum PortState : std::uint8_t { kMaster = 6, kPassive, kUncalibrated, kSlave };
+
+// Gathers ptp4l's data sets, in the order of kAsked.
+class PtpReader {
+ public:
+  static constexpr std::array kAsked{kDefaultDataSet, kParentDataSet, kPortDataSet, kTimeStatus};
+
+  // False if it is cut short, or out of turn.
+  [[nodiscard]] bool take(std::uint16_t id, std::span<const std::uint8_t> data) {
+    if (id == kDefaultDataSet && data.size() >= 20) {
+      itself_ = {.id = endian::load_big_u64(&data[10]), .clock_class = data[5]};
+    } else if (id == kParentDataSet && data.size() >= 32) {
+      report_.source = {
+          .state = SourceState::kLost, .id = endian::load_big_u64(&data[24]), .clock_class = data[19]};
+    } else if (has_parent() && id == kPortDataSet && data.size() >= 26) {
+      take_port(data);
+    } else if (has_parent() && id == kTimeStatus && data.size() >= 50) {
+      report_.source.offset = Nanos{endian::load_big_s64(data.data())};
+      report_.last_sync = endian::load_big_s64(&data[8]);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  [[nodiscard]] PtpReport report() const {
+    PtpReport report = report_;
+    TimeSource& source = report.source;
+    if (receives_) {
+      // With no election, as in the automotive profile, it never learns its master's name.
+      if (source.id == itself_.id) source.id = source.clock_class = 0;
+      return report;
+    }
+    if (!serves_ || itself_.clock_class >= kFirstClassThatMayFollow) return {{SourceState::kLost}};
+    report.source = itself_;
+    report.source.state = SourceState::kFollowing;
+    report.is_grandmaster = true;
+    return report;
+  }
+
+ private:
+  [[nodiscard]] bool has_parent() const { return report_.source.state != SourceState::kUnknown; }
+
+  // Only the ports tell: the other data sets go on naming a grandmaster that is lost.
+  void take_port(std::span<const std::uint8_t> port) {
+    const std::uint8_t state = port[10];
+    serves_ |= state == kMaster || state == kPassive;
+    if (state != kSlave && state != kUncalibrated) return;
+    receives_ = true;
+    if (state == kSlave) report_.source.state = SourceState::kFollowing;
+    report_.only_measures = report_.source.state != SourceState::kFollowing;
+    report_.sync_interval =
+        std::chrono::seconds{1 << std::clamp<int>(static_cast<std::int8_t>(port[22]), 0, 6)};
+  }
+
+  PtpReport report_;
+  TimeSource itself_{.clock_class = 255};
+  bool receives_ = false;
+  bool serves_ = false;
+};
 
 // Version 6 of chronyd's command protocol.
 struct ChronyCommand {
@@ -66,10 +122,17 @@ struct ChronyCommand {
   }
 };
 
+// Seconds, as a signed exponent of 7 bits and a signed fraction of 25.
+double nanoseconds_at(const std::uint8_t* field) {
+  const std::int32_t word = endian::load_big_s32(field);
+  return std::ldexp((word << 7) >> 7, (word >> 25) - 25) * 1e9;
+}
+
 // `tracking` goes on naming a server that has stopped answering, so only the list of sources tells.
-SourceState state_of_selected_source(Peer& chronyd) {
+SourceState state_of_selected_source(Peer& chronyd, ChronySources counted) {
   constexpr ChronyCommand kSourceData{15, 3, 76};
   constexpr std::uint16_t kNoSuchSource = 4;
+  constexpr std::uint16_t kReferenceClock = 2;
   Datagram reply;
   for (std::uint32_t index = 0; index < kMostReplies; ++index) {
     if (!kSourceData.put(chronyd, index, reply)) return SourceState::kSilent;
@@ -77,7 +140,8 @@ SourceState state_of_selected_source(Peer& chronyd) {
     if (!kSourceData.succeeded(reply)) break;
     const bool selected = endian::load_big_u16(&reply[52]) == 0;
     const bool reachable = endian::load_big_u16(&reply[58]) != 0;
-    if (selected) return reachable ? SourceState::kFollowing : SourceState::kLost;
+    const bool counts = counted == ChronySources::kAny || endian::load_big_u16(&reply[54]) == kReferenceClock;
+    if (selected) return reachable && counts ? SourceState::kFollowing : SourceState::kLost;
   }
   return SourceState::kBadReply;
 }
@@ -95,53 +159,57 @@ bool find_ptp_domain(Peer& ptp4l, PtpDomain& domain) {
   return true;
 }
 
-TimeSource ask_ptp4l(Peer& ptp4l, PtpDomain domain) {
+PtpReport ask_ptp4l(Peer& ptp4l, PtpDomain domain) {
   constexpr std::uint8_t kResponse = 2;
   // ptp4l answers in order, so every port has spoken before the last reply.
-  for (const std::uint16_t id : {kParentDataSet, kPortDataSet, kTimeStatus}) {
-    if (!ptp4l.send(get_request(id, domain))) return {SourceState::kSilent};
+  for (const std::uint16_t id : PtpReader::kAsked) {
+    if (!ptp4l.send(get_request(id, domain))) return {{SourceState::kSilent}};
   }
-  TimeSource source{SourceState::kFollowing};
-  bool following = false;
-  bool has_parent = false;
+  PtpReader reader;
   Datagram reply;
   for (int count = 0; count < kMostReplies; ++count) {
-    if (!ptp4l.receive(reply)) return {SourceState::kSilent};
+    if (!ptp4l.receive(reply)) return {{SourceState::kSilent}};
     if (!is_management(reply)) break;
     if (endian::load_big_u16(&reply[30]) != kOurSequence) continue;
     if ((reply[46] & 0xF) != kResponse || endian::load_big_u16(&reply[48]) != 1) break;
     const std::uint16_t id = endian::load_big_u16(&reply[52]);
-    const auto data = std::span{reply}.subspan(kManagementHeader);
-    if (id == kParentDataSet && data.size() >= 32) {
-      source.clock_class = data[19];
-      source.id = endian::load_big_u64(&data[24]);
-      has_parent = true;
-    } else if (has_parent && id == kPortDataSet && data.size() >= 26) {
-      following |= port_has(source, data);
-    } else if (has_parent && id == kTimeStatus && data.size() >= 50) {
-      source.offset = Nanos{endian::load_big_s64(data.data())};
-      return following ? source : TimeSource{SourceState::kLost};
-    } else {
-      break;
-    }
+    if (!reader.take(id, std::span{reply}.subspan(kManagementHeader))) break;
+    if (id == kTimeStatus) return reader.report();
   }
-  return {SourceState::kBadReply};
+  return {{SourceState::kBadReply}};
 }
 
-TimeSource ask_chronyd(Peer& chronyd) {
+SourceState SyncWatch::judge(const PtpReport& report, Nanos now) {
+  // ptp4l misses a grandmaster's announcements after 6 s by default.
+  constexpr int kMissedSyncs = 6;
+  // A longer gap was an outage, and says nothing of the master's rate.
+  constexpr Nanos kLongestGap = std::chrono::seconds{17};
+  if (last_sync_ != report.last_sync) {
+    gap_ = last_sync_ ? std::min(now - seen_, kLongestGap) : Nanos{};
+    last_sync_ = report.last_sync;
+    seen_ = now;
+  }
+  if (report.last_sync == 0 || now - seen_ > std::max(kMissedSyncs * report.sync_interval, 2 * gap_))
+    return SourceState::kLost;
+  return gap_ == Nanos{} ? SourceState::kUnknown : SourceState::kFollowing;
+}
+
+TimeSource ask_chronyd(Peer& chronyd, ChronySources counted) {
   constexpr ChronyCommand kTracking{33, 5, 104};
   constexpr std::uint32_t kItself = 0x7F7F0101;  // With the directive `local`.
   constexpr std::uint16_t kUnsynchronized = 3;
-  if (const SourceState state = state_of_selected_source(chronyd); state != SourceState::kFollowing)
+  if (const SourceState state = state_of_selected_source(chronyd, counted); state != SourceState::kFollowing)
     return {state};
   Datagram reply;
   if (!kTracking.put(chronyd, 0, reply)) return {SourceState::kSilent};
   if (!kTracking.succeeded(reply)) return {SourceState::kBadReply};
   const std::uint32_t id = endian::load_big_u32(&reply[28]);
   if (id == kItself || endian::load_big_u16(&reply[54]) >= kUnsynchronized) return {SourceState::kLost};
-  // Seconds, as a signed exponent of 7 bits and a signed fraction of 25.
-  const std::int32_t word = endian::load_big_s32(&reply[72]);
-  const double offset = std::ldexp((word << 7) >> 7, (word >> 25) - 25) * 1e9;
+  // chronyd measures against the time that the clock will show once it has slewed. Each measurement is then
+  // added to what is left to slew, so their sum would count it twice.
+  const double unslewed = -nanoseconds_at(&reply[68]);
+  const double measured = nanoseconds_at(&reply[72]);
+  const double offset = std::abs(unslewed) > std::abs(measured) ? unslewed : measured;
   if (std::abs(offset) >= 0x1p63) return {SourceState::kBadReply};
   return {.state = SourceState::kFollowing,
           .id = id,

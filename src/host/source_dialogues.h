@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -31,8 +32,32 @@ struct PtpDomain {
 // Tries them all, and leaves `domain` as it is if none answers.
 [[nodiscard]] bool find_ptp_domain(Peer& ptp4l, PtpDomain& domain);
 
+// What one dialogue with ptp4l shows.
+struct PtpReport {
+  // kFollowing if a port's state says so. It is named too if a port only measures it.
+  records::TimeSource source;
+  bool only_measures = false;   // Its servo steers no clock, or has yet to lock.
+  bool is_grandmaster = false;  // Or one that stands by. Neither takes samples.
+  std::int64_t last_sync = 0;   // When that came, by a clock that we cannot read. 0 if none has.
+  Nanos sync_interval{};        // As the port is set, which need not be as its master is.
+};
+
+enum class ChronySources { kAny, kReferenceClocks };
+
 // Each gives kSilent if the peer fails, and takes a bounded number of replies.
-[[nodiscard]] records::TimeSource ask_ptp4l(Peer& ptp4l, PtpDomain domain);
-[[nodiscard]] records::TimeSource ask_chronyd(Peer& chronyd);
+[[nodiscard]] PtpReport ask_ptp4l(Peer& ptp4l, PtpDomain domain);
+[[nodiscard]] records::TimeSource ask_chronyd(Peer& chronyd, ChronySources counted = ChronySources::kAny);
+
+// A port can stay in its state with no master on the wire, so only samples that go on coming show one.
+class SyncWatch {
+ public:
+  // kFollowing, kLost, or kUnknown while it has seen just one sample, of whose age it knows nothing.
+  [[nodiscard]] records::SourceState judge(const PtpReport& report, Nanos now);
+
+ private:
+  std::optional<std::int64_t> last_sync_;
+  Nanos seen_{};  // When that was new.
+  Nanos gap_{};   // Before it, if an earlier one was seen.
+};
 
 }  // namespace cotime::host

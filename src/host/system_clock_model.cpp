@@ -46,10 +46,24 @@ records::Calendar calendar_of(const platform::SystemClock::Discipline& disciplin
   return calendar;
 }
 
+// The flag may be lowered within the repeated second, which an unsynchronized kernel then hides.
+bool may_leap_today(const platform::SystemClock::Discipline& discipline) {
+  const std::chrono::sys_seconds now{std::chrono::seconds{discipline.values.time.tv_sec}};
+  if ((discipline.values.status & (STA_INS | STA_DEL)) != 0) return true;
+  if (discipline.state != TIME_ERROR) return discipline.state != TIME_OK;
+  return ends_a_month(std::chrono::floor<std::chrono::days>(now) + std::chrono::days{1});
+}
+
 SystemClockModel::SystemClockModel(std::optional<double> steering_limit_ppm)
     : limit_ppm_(steering_limit_ppm) {
   translation_.limit = limit_ppm_ ? SteeringLimit::kInForce : SteeringLimit::kNone;
   translation_.steering_limit_ppm = limit_ppm_.value_or(0);
+}
+
+void SystemClockModel::inherit(const records::Translation& last, platform::SystemClock::Setting setting) {
+  translation_.steps = last.steps;
+  translation_.breaches = last.breaches;
+  setting_ = setting;
 }
 
 void SystemClockModel::note(platform::SystemClock::Setting setting) {
@@ -72,14 +86,14 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
   if (segment.timescale != timescale || (last_ && at <= last_->at)) last_.reset();
   // A new region has no history, so the stretch that comes twice must be remembered here as well.
   if (segment.timescale != timescale) {
-    passed_twice_ = {};
+    passed_twice_ = set_back_ > 0ns ? at + std::exchange(set_back_, {}) : HostTime{};
   } else if (at < segment.until) {
     passed_twice_ = std::max(passed_twice_, segment.until + records::kLongestUnwatched);
   }
   segment.timescale = timescale;
   translation_.standing = kernel.standing;
 
-  if (may_be_either_side_of_a_leap(look)) return false;
+  if (may_be_either_side_of_a_leap(look, kernel)) return false;
   const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
   const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
   const OffsetAt point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
@@ -135,9 +149,9 @@ bool SystemClockModel::leap_is_due(const Look& look) const {
   return calendar_.leap != 0s && look.tai_offset == calendar_.tai_offset && look.utc >= calendar_.instant();
 }
 
-bool SystemClockModel::may_be_either_side_of_a_leap(const Look& look) const {
+bool SystemClockModel::may_be_either_side_of_a_leap(const Look& look, const KernelReport& kernel) const {
   // A day's last second may come twice, and only an earlier look tells which time this is.
-  if (!last_ && look.utc % 24h >= 24h - 1s) return true;
+  if (!last_ && kernel.may_leap != 0 && look.utc % 24h >= 24h - 1s) return true;
   // The kernel applies a leap at its next tick. Until then, a look cannot tell whether it will.
   return leap_is_due(look) && look.utc < calendar_.instant() + kLongestKernelTick;
 }

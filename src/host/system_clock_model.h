@@ -29,7 +29,10 @@ struct Look {
 struct KernelReport {
   records::Standing standing;
   records::Calendar calendar;
+  std::uint64_t may_leap = 1;  // At the end of this day. 0 only if the kernel rules that out.
 };
+
+[[nodiscard]] bool may_leap_today(const platform::SystemClock::Discipline& discipline);
 
 [[nodiscard]] records::Calendar calendar_of(const platform::SystemClock::Discipline& discipline);
 
@@ -37,6 +40,11 @@ class SystemClockModel {
  public:
   // How far the system clock's rate against the reference may change within kLimitSpan, if anyone knows.
   explicit SystemClockModel(std::optional<double> steering_limit_ppm);
+
+  // These two come before the first look. The counts go on from the last daemon's.
+  void inherit(const records::Translation& last, platform::SystemClock::Setting setting);
+  // Guests may already have read so much of the reference's time to come.
+  void doubt_next(Nanos span) { set_back_ = span; }
 
   // Counts a step if the clock has been set since the last call. That needs no reference, which may step with
   // the clock or be in doubt. Call it before each add() and break_off().
@@ -51,6 +59,7 @@ class SystemClockModel {
   [[nodiscard]] bool break_off();
 
   [[nodiscard]] const records::Translation& translation() const { return translation_; }
+  [[nodiscard]] const std::optional<platform::SystemClock::Setting>& setting() const { return setting_; }
 
   static constexpr Nanos kLimitSpan = std::chrono::seconds{10};
 
@@ -63,7 +72,7 @@ class SystemClockModel {
   };
 
   [[nodiscard]] bool leap_is_due(const Look& look) const;
-  [[nodiscard]] bool may_be_either_side_of_a_leap(const Look& look) const;
+  [[nodiscard]] bool may_be_either_side_of_a_leap(const Look& look, const KernelReport& kernel) const;
   [[nodiscard]] bool has_leapt(const Look& look) const;
   [[nodiscard]] bool follow_calendar(const Look& look, const records::Calendar& announced);
   [[nodiscard]] bool keeps_limit(const OffsetAt& point);
@@ -80,6 +89,7 @@ class SystemClockModel {
   records::Translation translation_;
   records::Calendar calendar_;
   HostTime passed_twice_{};  // Up to here, since the reference was set back.
+  Nanos set_back_{};
   bool leap_cancelled_ = false;
   std::optional<OffsetAt> last_;
   std::optional<platform::SystemClock::Setting> setting_;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/kernel_clocks.h"
+#include "base/random.h"
 
 namespace cotime::host {
 namespace {
@@ -17,7 +18,7 @@ std::optional<double> limit_for(const Options& options) {
   return std::nullopt;
 }
 
-// What the last daemon left. A guest can write over its own copy, so the majority's stands.
+// For want of notes. A guest can write over its own copy, so the majority's stands.
 records::Translation left_in(const PortTable& port_table) {
   records::Translation leader;
   int lead = 0;
@@ -36,8 +37,22 @@ SystemClockWatch::SystemClockWatch(const Options& options, const Reference& refe
                                    platform::FaultPoints& faults)
     : declared_ppm_(options.steering_limit_ppm),
       reference_(reference),
+      notes_(*reference.news().notes),
       clock_(faults.system_clock()),
       model_(limit_for(options)) {
+  model_.doubt_next(reference.news().set_back);
+  const auto last = notes_.system_clock.read();
+  counter_ = UtcDropoutCounter(last ? last->dropouts : UtcDropouts{.first_daemon = random_word()});
+  if (last) {
+    model_.inherit(last->translation, last->setting);
+    counter_.inherit(last->translation);
+    logged_.steps = last->translation.steps;
+    const std::uint64_t count = last->dropouts.count;
+    logged_dropouts_ = count > 0 && last->dropouts.numbered(count).length == kUnbounded ? count - 1 : count;
+  }
+  has_inherited_ = last.has_value();
+  utc_dropouts_.write(counter_.dropouts());
+  source_answers_->write({{.program = notes_.time_daemon.read().value_or(records::SourceProgram::kNone)}});
   tend();
 }
 
@@ -89,13 +104,16 @@ void SystemClockWatch::publish(const PortTable& port_table) {
   translation.steering_limit_ppm = declared_ppm_;  // The model's is 0 against the kernel's steered clocks.
   const records::Segment& segment = translation.segment;
 
-  if (translation_.checksum() == 0) counter_.inherit(left_in(port_table));
+  if (!std::exchange(has_inherited_, true)) counter_.inherit(left_in(port_table));
   if (counter_.add(translation, !port_table.members.empty())) utc_dropouts_.write(counter_.dropouts());
   translation.utc_dropouts = counter_.dropouts().count;
+  if (const auto& setting = model_.setting())
+    notes_.system_clock.write({translation, counter_.dropouts(), *setting});
 
   if (const auto answer = source_answers_->read(); answer && answer->number != answer_.number) {
     answer_ = *answer;
     answer_.source.heard = segment.until;
+    notes_.time_daemon.write(answer_.source.program);
   }
   translation.source = answer_.source;
 
@@ -118,8 +136,9 @@ void SystemClockWatch::publish(const PortTable& port_table) {
 void SystemClockWatch::tend() {
   const Nanos last_asked = std::exchange(asked_, read_clock(CLOCK_MONOTONIC));
   const auto discipline = clock_.discipline();
-  kernel_news_.write(
-      {time_daemon_.standing(discipline, read_clock(CLOCK_MONOTONIC) - last_asked), calendar_of(discipline)});
+  if (const auto answer = source_answers_->read()) time_daemon_.hear(answer->source);
+  kernel_news_.write({time_daemon_.standing(discipline, read_clock(CLOCK_MONOTONIC) - last_asked),
+                      calendar_of(discipline), may_leap_today(discipline) ? 1U : 0U});
   const auto now = translation();
   if (!now) return;
   if (now->steps != logged_.steps) spdlog::warn("the system clock stepped, and UTC and TAI with it");

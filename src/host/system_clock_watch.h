@@ -34,7 +34,7 @@ class SystemClockWatch {
   [[nodiscard]] std::optional<records::Translation> translation() const { return translation_.read(); }
   [[nodiscard]] UtcDropouts utc_dropouts() const { return utc_dropouts_.read().value_or(UtcDropouts{}); }
 
-  // What is written here is passed on to the guests.
+  // What is written here is passed on to the guests. Answer 0 names the program that the last daemon asked.
   [[nodiscard]] const std::shared_ptr<SourceAnswers>& source_answers() const { return source_answers_; }
 
  private:
@@ -44,6 +44,8 @@ class SystemClockWatch {
 
   double declared_ppm_;
   const Reference& reference_;
+  DaemonNotes& notes_;
+  bool has_inherited_ = false;
   const platform::SystemClock& clock_;
   std::atomic_flag keeping_;  // While a responder is in keep(), the others leave it to that one.
   SystemClockModel model_;

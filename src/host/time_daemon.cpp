@@ -5,7 +5,7 @@ namespace cotime::host {
 records::Standing TimeDaemon::standing(const platform::SystemClock::Discipline& discipline,
                                        Nanos since_last) {
   using namespace std::chrono_literals;
-  constexpr auto kGrowthEachSecond = 500us;
+  constexpr auto kGrowthEachSecond = records::Standing::kGrowthEachSecond;
   // ntpd starts by writing 16 for both errors, where it means seconds, before it has heard any server.
   constexpr auto kStartOfNtpd = 16us;
   // NTP gives a server up after eight polls with no answer. PTP's default is six seconds.
@@ -30,8 +30,15 @@ records::Standing TimeDaemon::standing(const platform::SystemClock::Discipline& 
   oldest_zero_ = stated || discipline.state == TIME_ERROR ? 0s : oldest_word;
   if (discipline.state == TIME_ERROR || (estimate == kStartOfNtpd && remainder == kStartOfNtpd)) return {};
 
-  // Of those that state no error, only NTP clients use the kernel's phase-locked loop.
-  const bool may_poll = stated || (values.status & STA_PLL) != 0;
+  // Of those that state no error, only NTP clients use the kernel's phase-locked loop. chronyd does not, and
+  // rounds an error of under 1 us down to none.
+  const bool following = source_.state == records::SourceState::kFollowing;
+  const bool may_poll = stated || (values.status & STA_PLL) != 0 ||
+                        (following && source_.program == records::SourceProgram::kChronyd);
+  // phc2sys goes on copying a network card's clock when that follows nothing.
+  const bool adrift =
+      source_.state == records::SourceState::kLost || source_.state == records::SourceState::kUnreachable;
+  if (!may_poll && adrift && source_.program == records::SourceProgram::kPtp4l) return {};
   if (oldest_word > kMissedWords * (may_poll ? kLongestNtpPoll : kPtpSyncInterval)) return {};
   if (!stated) return {.synchronized = 1};
   // The daemons round down to a microsecond.

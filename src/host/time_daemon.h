@@ -15,11 +15,15 @@ namespace cotime::host {
 
 class TimeDaemon {
  public:
+  // Its answer to a question says more of what the kernel's figures mean.
+  void hear(const records::TimeSource& source) { source_ = source; }
+
   // `since_last` is at least the time since the last call's `discipline` was read.
   [[nodiscard]] records::Standing standing(const platform::SystemClock::Discipline& discipline,
                                            Nanos since_last);
 
  private:
+  records::TimeSource source_;
   // The most time that can have passed, at the last call, since a 0 was written that still stood then.
   std::chrono::seconds oldest_zero_ = std::chrono::days{1};
 };

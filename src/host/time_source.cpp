@@ -2,16 +2,19 @@
 
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <charconv>
 #include <cstdlib>
 #include <thread>
 
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
 #include "host/source_dialogues.h"
 #include "library/translator.h"
 #include "monitor/describe.h"
 #include "platform/descriptor.h"
+#include "platform/file_facts.h"
 #include "platform/socket_address.h"
 
 namespace cotime::host {
@@ -21,15 +24,24 @@ using records::SourceProgram;
 using records::SourceState;
 using records::TimeSource;
 
+constexpr std::uint16_t kChronydPort = 323;
+
 // Each dialogue has a socket of its own, so that no late reply passes for a fresh one.
 class SocketPeer final : public Peer {
  public:
-  explicit SocketPeer(const std::string& path) {
+  // The replies come to the path `own`, if that is given.
+  explicit SocketPeer(const std::string& path, std::string own = "") : own_(std::move(own)) {
     if (const auto address = platform::SocketAddress::of(path)) connect(address->get(), address->size());
   }
   explicit SocketPeer(std::uint16_t loopback_port) {
     const sockaddr_in address{AF_INET, htons(loopback_port), {htonl(INADDR_LOOPBACK)}, {}};
     connect(reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  }
+
+  SocketPeer(const SocketPeer&) = delete;
+  SocketPeer& operator=(const SocketPeer&) = delete;
+  ~SocketPeer() override {
+    if (!own_.empty()) ::unlink(own_.c_str());
   }
 
   bool send(std::span<const std::uint8_t> request) override {
@@ -52,6 +64,11 @@ class SocketPeer final : public Peer {
 
   [[nodiscard]] int error() const { return error_; }
 
+  [[nodiscard]] bool all_is_read() const {
+    int unread = 0;
+    return error_ == EAGAIN && ::ioctl(socket_.get(), TIOCOUTQ, &unread) == 0 && unread == 0;
+  }
+
   // A peer is silent only if it is there.
   [[nodiscard]] TimeSource verdict(const TimeSource& heard) const {
     return error_ == 0 || error_ == EAGAIN ? heard : TimeSource{SourceState::kUnreachable};
@@ -63,21 +80,31 @@ class SocketPeer final : public Peer {
     return result >= 0;
   }
 
+  bool bind_to_own_path() {
+    const auto own = own_.empty() ? std::nullopt : platform::SocketAddress::of(own_);
+    if (own) ::unlink(own_.c_str());
+    return own && ::bind(socket_.get(), own->get(), own->size()) == 0;
+  }
+
   void connect(const sockaddr* address, socklen_t size) {
     socket_ = platform::Descriptor{::socket(address->sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
     if (!check(socket_.get())) return;
     // The kernel picks an abstract name for the replies, which needs no writable folder.
-    if (address->sa_family == AF_UNIX) check(::bind(socket_.get(), address, sizeof address->sa_family));
+    if (address->sa_family == AF_UNIX && !bind_to_own_path())
+      check(::bind(socket_.get(), address, sizeof address->sa_family));
     if (set_patience(std::chrono::seconds{1})) check(::connect(socket_.get(), address, size));
   }
 
+  std::string own_;
   platform::Descriptor socket_;
   int error_ = 0;
 };
 
 class SourceAsker {
  public:
-  explicit SourceAsker(SourceAddresses addresses) : addresses_(std::move(addresses)) {
+  // `last` is the program that the last daemon asked.
+  explicit SourceAsker(SourceAddresses addresses, SourceProgram last = SourceProgram::kNone)
+      : addresses_(std::move(addresses)), program_(last) {
     if (addresses_.ptp4l.empty()) program_ = SourceProgram::kChronyd;
     if (addresses_.chronyd_port == 0) program_ = SourceProgram::kPtp4l;
   }
@@ -85,29 +112,67 @@ class SourceAsker {
   // A program that has once been there is missed when it goes. ptp4l comes first.
   TimeSource ask() {
     if (::access(addresses_.ptp4l.c_str(), F_OK) == 0) program_ = SourceProgram::kPtp4l;
-    TimeSource source = program_ == SourceProgram::kPtp4l ? from_ptp4l() : from_chronyd();
+    TimeSource source = program_ == SourceProgram::kPtp4l ? from_ptp4l() : from_chronyd(ChronySources::kAny);
     if (program_ == SourceProgram::kNone) {
       if (source.state != SourceState::kFollowing && source.state != SourceState::kLost) return {};
       program_ = SourceProgram::kChronyd;
+    }
+    if (source.program == SourceProgram::kChronyd && program_ == SourceProgram::kPtp4l) {
+      if (const TimeSource steered = from_chronyd(ChronySources::kReferenceClocks);
+          steered.state == SourceState::kFollowing)
+        return steered;
     }
     source.program = program_;
     return source;
   }
 
+  // If it takes samples and steers nothing, it is lost, and refers the question to chronyd by naming that
+  // program.
   TimeSource from_ptp4l() {
-    SocketPeer first(addresses_.ptp4l);
-    if (first.error() == EACCES && !addresses_.deputy.empty()) return from_deputy();
-    const TimeSource source = first.verdict(ask_ptp4l(first, domain_));
-    if (source.state != SourceState::kSilent) return source;
-    if (SocketPeer search(addresses_.ptp4l); !find_ptp_domain(search, domain_)) return source;
-    SocketPeer again(addresses_.ptp4l);
-    return again.verdict(ask_ptp4l(again, domain_));
+    if (SocketPeer(addresses_.ptp4l).error() == EACCES && !addresses_.deputy.empty()) return from_deputy();
+    const PtpReport report = report_of_ptp4l();
+    const bool sampled =
+        report.only_measures || (report.source.state == SourceState::kFollowing && !report.is_grandmaster);
+    if (!sampled) return report.source;
+    if (const SourceState state = syncs_.judge(report, read_clock(CLOCK_BOOTTIME));
+        state != SourceState::kFollowing)
+      return {state};
+    return report.only_measures ? TimeSource{SourceState::kLost, SourceProgram::kChronyd} : report.source;
   }
 
  private:
-  [[nodiscard]] TimeSource from_chronyd() const {
-    SocketPeer chronyd(addresses_.chronyd_port);
-    return chronyd.verdict(ask_chronyd(chronyd));
+  PtpReport report_of_ptp4l() {
+    const auto ask = [this] {
+      SocketPeer ptp4l(addresses_.ptp4l, reply_path_);
+      PtpReport report = ask_ptp4l(ptp4l, domain_);
+      report.source = ptp4l.verdict(report.source);
+      return report;
+    };
+    const std::uint64_t socket = platform::imprint_of(platform::facts_of(addresses_.ptp4l));
+    const PtpReport report = ask();
+    if (report.source.state != SourceState::kSilent) {
+      answered_ = socket;
+      return report;
+    }
+    // An abstract name means nothing to a ptp4l in another network namespace.
+    const char* const folder = std::getenv("RUNTIME_DIRECTORY");
+    const std::string path =
+        folder != nullptr ? std::string{folder} + "/replies" : addresses_.ptp4l + ".cotime";
+    const std::string tried = std::exchange(tries_path_, !tries_path_) ? path : "";
+    if (SocketPeer search(addresses_.ptp4l, tried); !find_ptp_domain(search, domain_)) {
+      // One that reads every question and has never answered is a transparent clock, which is no fault.
+      return socket != answered_ && search.all_is_read() ? PtpReport{} : report;
+    }
+    reply_path_ = tried;
+    answered_ = socket;
+    return ask();
+  }
+
+  [[nodiscard]] TimeSource from_chronyd(ChronySources counted) const {
+    SocketPeer chronyd(addresses_.chronyd_port != 0 ? addresses_.chronyd_port : kChronydPort);
+    TimeSource source = chronyd.verdict(ask_chronyd(chronyd, counted));
+    source.program = SourceProgram::kChronyd;
+    return source;
   }
 
   [[nodiscard]] TimeSource from_deputy() const {
@@ -122,15 +187,19 @@ class SourceAsker {
   }
 
   SourceAddresses addresses_;
-  SourceProgram program_ = SourceProgram::kNone;
+  SourceProgram program_;
   PtpDomain domain_;
+  std::string reply_path_;
+  bool tries_path_ = false;  // In the next search.
+  SyncWatch syncs_;
+  std::uint64_t answered_ = 0;  // The imprint of the last socket at which ptp4l did.
 };
 
 }  // namespace
 
 SourceAddresses SourceAddresses::of(const std::string& setting) {
   const char* const deputy = std::getenv("COTIME_SOURCE_DEPUTY");
-  const SourceAddresses usual{"/run/ptp4l", 323, deputy == nullptr ? "" : deputy};
+  const SourceAddresses usual{"/run/ptp4l", kChronydPort, deputy == nullptr ? "" : deputy};
   // Only the packaged service looks for the machine's own, so a trial or a simulation leaves them alone.
   if (setting == "auto") return usual.deputy.empty() ? SourceAddresses{} : usual;
   if (setting == "off") return {};
@@ -150,17 +219,20 @@ SourceAddresses SourceAddresses::of(const std::string& setting) {
 void keep_asking(const SourceAddresses& addresses, const std::shared_ptr<SourceAnswers>& answers) try {
   if (addresses.ptp4l.empty() && addresses.chronyd_port == 0) return answers->write({.number = 1});
   std::thread([addresses, answers] {
-    SourceAsker asker(addresses);
+    SourceAsker asker(addresses, answers->read().value_or(SourceAnswer{}).source.program);
     TimeSource last;
-    for (std::uint64_t number = 1;; ++number) {
+    for (std::uint64_t number = 1;; ++number, std::this_thread::sleep_for(std::chrono::milliseconds{500})) {
       const TimeSource source = asker.ask();
+      // While ptp4l's next sample is awaited, the last daemon's answer stands until it runs out.
+      if (source.state == SourceState::kUnknown && source.program == SourceProgram::kPtp4l &&
+          last.state == SourceState::kUnknown)
+        continue;
       answers->write({source, number});
       if (source.state != last.state || source.id != last.id || source.clock_class != last.clock_class) {
         spdlog::log(source.state == SourceState::kFollowing ? spdlog::level::info : spdlog::level::warn, "{}",
                     monitor::source_text(monitor::describe(clock::public_form(source))));
       }
       last = source;
-      std::this_thread::sleep_for(std::chrono::milliseconds{500});
     }
   }).detach();
 } catch (const std::system_error& error) {

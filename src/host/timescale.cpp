@@ -30,7 +30,8 @@ constexpr Nanos kRunOfSteps = std::chrono::seconds{1};
 // The kernel's limit on the steering of CLOCK_BOOTTIME.
 constexpr double kWitnessPpm = 500;
 
-std::uint64_t drawn_id() { return random_word() | 1U; }
+// With its top bits all set, it would pass for a private epoch.
+std::uint64_t drawn_id() { return random_word() >> 1U | 1U; }
 
 // A time namespace shifts the kernel's clocks, and so is as good as another boot.
 std::uint64_t boot_of(std::uint64_t host_id) {
@@ -87,17 +88,29 @@ bool Continuity::goes_on_at(const TimescaleRecord& present) {
   return goes_on;
 }
 
-TimescaleKeeper::TimescaleKeeper(const Options& options, const Reference& reference, std::uint64_t host_id)
+TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, std::uint64_t host_id)
     : options_(options),
       reference_(reference),
       record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})),
       continuity_(record_, options.steering_limit_ppm) {
   // The disk's copy is written later, and so may be of a timescale that has ended.
   auto earlier = read_from(options.regions);
+  const bool recent = earlier.has_value();
   if (!earlier) earlier = read_from_disk(options.state);
   if (!earlier || earlier->boot != record_.boot) regions::AllowList(options.regions).note_complete();
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
+  Reference::News& news = reference.news();
+  news.notes = open_notes(options.regions, record_.boot);
+  if (goes_on && reference.settable()) {
+    const double most =
+        real(record_.after - earlier->before) * (1 + (options.steering_limit_ppm + kWitnessPpm) * 1e-6);
+    const double lost = recent ? most - real(record_.reference - earlier->reference) : kLongestStepNs;
+    news.set_back = Nanos{std::llround(std::clamp(lost, 0.0, kLongestStepNs))};
+    // A run of steps goes on across the restart, so a third daemon learns of it too.
+    continuity_ = {*earlier, options.steering_limit_ppm};
+    if (continuity_.goes_on_at(record_)) record_ = continuity_.base();
+  }
   keep();
 }
 

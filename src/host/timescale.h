@@ -54,8 +54,9 @@ class Continuity {
 
 class TimescaleKeeper {
  public:
-  // Construct it only while owning the folder of regions.
-  TimescaleKeeper(const Options& options, const Reference& reference, std::uint64_t host_id);
+  // Construct it only while owning the folder of regions. It gives the reference's news what the last daemon
+  // left.
+  TimescaleKeeper(const Options& options, Reference& reference, std::uint64_t host_id);
 
   [[nodiscard]] std::uint64_t id() const { return record_.id; }
 

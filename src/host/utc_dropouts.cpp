@@ -54,7 +54,8 @@ bool UtcDropoutCounter::add(const Translation& translation, bool has_guests) {
   }
   inherited_ = false;
   synced_ = translates_as_synced(translation) ? std::optional{translation} : std::nullopt;
-  if (synced_ && dropouts_.count > 0 && latest().length == kUnbounded) {
+  const bool over = synced_ || translation.limit == records::SteeringLimit::kNone;
+  if (over && dropouts_.count > 0 && latest().length == kUnbounded) {
     latest().length = std::max(now - latest().began, Nanos{});
     news = true;
   }

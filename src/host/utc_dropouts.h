@@ -26,10 +26,11 @@ struct UtcDropout {
   }
 };
 
-// Since the daemon's start, with the outage before it.
+// Each daemon goes on from the last one's.
 struct UtcDropouts {
   std::uint64_t count = 0;
   std::array<UtcDropout, 8> recent{};
+  std::uint64_t first_daemon = 0;  // Drawn by the one with which the count began.
 
   [[nodiscard]] const UtcDropout& numbered(std::uint64_t number) const {
     return recent[number % recent.size()];
@@ -38,6 +39,9 @@ struct UtcDropouts {
 
 class UtcDropoutCounter {
  public:
+  UtcDropoutCounter() = default;
+  explicit UtcDropoutCounter(const UtcDropouts& so_far) : dropouts_(so_far) {}
+
   // Takes the last translation of the daemon before.
   void inherit(const records::Translation& translation);
 

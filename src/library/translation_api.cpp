@@ -129,7 +129,8 @@ int cotime_host_standing(cotime_clock* clock, cotime_standing* standing) {
   *standing = cotime::clock::standing_at(*translation,
                                          dated ? cotime::host_time(now.time_ns) : translation->segment.until);
   if (!dated || now.error_ns == COTIME_UNBOUNDED) {
-    standing->age_ns = COTIME_UNBOUNDED;
+    standing->age_ns = standing->max_error_ns = standing->estimated_error_ns = COTIME_UNBOUNDED;
+    standing->synchronized = 0;
     standing->source = {};
   }
   return 0;

@@ -157,14 +157,16 @@ cotime_standing standing_at(const records::Translation& translation, HostTime no
   const auto tai_offset = calendar.tai_offset + (leapt ? calendar.leap : 0s);
   const bool pending = calendar.leap != 0s && !leapt;
   const bool fresh = Int128{ns(now)} - ns(translation.source.heard) <= records::TimeSource::kLasts.count();
-  return {.synchronized = translation.standing.synchronized != 0 ? 1 : 0,
+  const Nanos age = std::max(now - segment.until, 0ns);
+  const records::Standing standing = translation.standing.after(age);
+  return {.synchronized = standing.synchronized != 0 ? 1 : 0,
           .tai_offset_s = knows_tai(calendar) ? static_cast<std::int32_t>(tai_offset.count()) : 0,
           .leap = pending ? static_cast<std::int32_t>(calendar.leap.count()) : 0,
           .limit = static_cast<std::int32_t>(translation.limit),
           .leap_at_ns = pending ? calendar.leap_at.count() : 0,
-          .max_error_ns = translation.standing.max_error.count(),
-          .estimated_error_ns = translation.standing.estimated_error.count(),
-          .age_ns = std::max(now - segment.until, 0ns).count(),
+          .max_error_ns = standing.max_error.count(),
+          .estimated_error_ns = standing.estimated_error.count(),
+          .age_ns = age.count(),
           .rate_ppm = segment.rate * 1e6,
           .steering_limit_ppm = translation.steering_limit_ppm,
           .steps = translation.steps,

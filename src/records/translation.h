@@ -58,11 +58,22 @@ struct Segment {
 };
 static_assert(sizeof(Segment) == 120);
 
+// How long a word about the host's clock stands with no daemon. It outlasts a restart, which may take 3 s.
+constexpr Nanos kWordLasts = std::chrono::seconds{4};
+
 // What the host's time daemon has told its kernel about the system clock.
 struct Standing {
   std::uint64_t synchronized = 0;
   Nanos max_error = kUnbounded;
   Nanos estimated_error = kUnbounded;
+
+  static constexpr std::chrono::microseconds kGrowthEachSecond{500};  // Of `max_error`, in the kernel.
+
+  [[nodiscard]] Standing after(Nanos age) const {
+    if (age > kWordLasts) return {};
+    const Nanos growth = age / std::chrono::seconds{1} * kGrowthEachSecond;
+    return {synchronized, std::min(max_error, kUnbounded - growth) + growth, estimated_error};
+  }
 };
 
 // What the time daemon says when it is asked. cotime.h has the same values, and explains the fields.
@@ -77,8 +88,7 @@ struct TimeSource {
   Nanos offset{};
   HostTime heard{};
 
-  // Then it is unknown. It outlasts a restart of the daemon, which may take 3 s.
-  static constexpr Nanos kLasts = std::chrono::seconds{4};
+  static constexpr Nanos kLasts = kWordLasts;  // Then it is unknown.
 };
 
 enum class SteeringLimit : std::uint64_t {
@@ -92,7 +102,7 @@ struct Translation {
   Segment segment;
   SteeringLimit limit = SteeringLimit::kNone;
   double steering_limit_ppm = 0;
-  // The alarms, since the daemon's start.
+  // The alarms. Each daemon goes on from the last one's.
   std::uint64_t steps = 0;
   std::uint64_t breaches = 0;  // Of the steering limit, by less than a step that the kernel's limit shows.
   Standing standing;

@@ -62,12 +62,15 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (TimeDaemon searched{input}; input.ConsumeBool())
     require(find_ptp_domain(searched, domain) || searched.harmed, "a sound reply gives the domain");
   TimeDaemon peer{input};
-  const records::TimeSource source = input.ConsumeBool() ? ask_ptp4l(peer, domain) : ask_chronyd(peer);
+  const host::PtpReport report =
+      input.ConsumeBool() ? ask_ptp4l(peer, domain) : host::PtpReport{ask_chronyd(peer)};
+  const records::TimeSource& source = report.source;
   const bool following = source.state == SourceState::kFollowing;
   require(following || peer.harmed, "sound replies are understood");
   require(source.state == SourceState::kBadReply || !peer.gave_scrap, "a scrap is a bad reply");
   require(source.state != SourceState::kUnknown, "every dialogue has a verdict");
-  require(following || (source.id == 0 && source.clock_class == 0 && source.offset == Nanos{}),
-          "only a source that is followed is named");
+  require(following || report.only_measures ||
+              (source.id == 0 && source.clock_class == 0 && source.offset == Nanos{}),
+          "only a source that is followed or measured is named");
   return 0;
 }

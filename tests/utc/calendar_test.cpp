@@ -165,6 +165,25 @@ records::Calendar announced(int state, int status, std::chrono::year_month_day d
   return host::calendar_of(discipline);
 }
 
+TEST(KernelReport, ADaemonWaitsOutADaysLastSecondOnlyIfThatMayComeTwice) {
+  const auto publishes = [](std::chrono::year_month_day day, int state, int status) {
+    const Nanos utc = (std::chrono::sys_days{day} + 24h - 900ms).time_since_epoch();
+    platform::SystemClock::Discipline discipline{state, {.status = status}};
+    discipline.values.time.tv_sec = utc / 1s;
+    const host::KernelReport kernel{.may_leap = host::may_leap_today(discipline) ? 1U : 0U};
+    host::SystemClockModel model{1};
+    static_cast<void>(model.add({HostTime{1s}, HostTime{1s}, utc}, kernel, 1));
+    return model.add({HostTime{1010ms}, HostTime{1010ms}, utc + 10ms}, kernel, 1);
+  };
+  EXPECT_TRUE(publishes(2030y / 3 / 14, TIME_OK, 0));
+  EXPECT_TRUE(publishes(2030y / 3 / 14, TIME_ERROR, 0));
+  EXPECT_TRUE(publishes(2030y / 6 / 30, TIME_OK, 0));
+  EXPECT_FALSE(publishes(2030y / 3 / 14, TIME_ERROR, STA_INS));
+  EXPECT_FALSE(publishes(2030y / 6 / 30, TIME_OOP, 0));
+  EXPECT_FALSE(publishes(2030y / 6 / 30, TIME_ERROR, 0));
+  EXPECT_FALSE(publishes(2030y / 3 / 14, -1, 0));
+}
+
 TEST(KernelReport, AFlagThatIsLeftUpAnnouncesNoSecondLeap) {
   const Nanos midnight = std::chrono::sys_days{2030y / 7 / 1}.time_since_epoch();
   EXPECT_EQ(announced(TIME_INS, STA_INS), (records::Calendar{37s, 1s, midnight}));

@@ -33,9 +33,11 @@ class Ptp4l:
             return []
         header = request[:46] + b"\2" + request[47:]
         ports = [struct.pack(">Q2xB15x", self.identity, port) for port in (self.port, LISTENING)]
-        data = {b"\x20\x04": ports,
+        own_class = self.clock_class if self.identity == GRANDMASTER else 248
+        data = {b"\x20\x00": [struct.pack(">5xB4xQ2x", own_class, self.identity)],
+                b"\x20\x04": ports,
                 b"\x20\x02": [struct.pack(">19xB4xQ", self.clock_class, GRANDMASTER)],
-                b"\xc0\x00": [struct.pack(">q42x", -17)]}[request[52:]]
+                b"\xc0\x00": [struct.pack(">qq34x", -17, time.monotonic_ns())]}[request[52:]]
         for_pmc = header[:30] + bytes(2) + header[32:] + bytes(50)
         return [*(header + each[:3 if self.mood == "curt" else None] for each in data), for_pmc]
 
@@ -117,6 +119,23 @@ def test_an_answer_outlasts_a_restart_of_the_daemon_and_then_runs_out(plant):
     plant.kill(plant.daemon)
     wait_for_state(plant, "unknown")
     wait_for(lambda: "ptp4l" not in cotime("status", "--regions", plant.regions).stdout, 20, "end of it")
+    wait_for(lambda: "unknown" in cotime("now", "--clock", plant.clock("press")).stdout, 20, "the rest's end")
+    [link] = [link for link in plant.on_host("doctor", expect=1)["links"] if link["link"] == "utc"]
+    assert link["health"] == "unknown"
+
+
+def test_a_guests_chronyd_is_told_when_the_hosts_source_is_lost(plant):
+    """The host's kernel has a stated error, and goes on calling the clock synchronized."""
+    ptp4l = Ptp4l(plant.folder / "ptp4l")
+    ptp4l.port = LISTENING
+    plant.start_daemon("off", "--time-source", f"ptp4l:{plant.folder}/ptp4l",
+                       env=os.environ | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as free:
+        free.bind(f"{plant.folder}/chrony-free")
+        free.settimeout(20)
+        plant.boot("press", "--chrony-socket", plant.folder / "chrony")
+        assert free.recv(64)
+    assert host_clock(plant)["synchronized"]
 
 
 def test_an_outage_and_a_stall_are_dropouts_in_utc(plant):

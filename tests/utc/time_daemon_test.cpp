@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "library/translator.h"
+
 #include <random>
 
 namespace cotime::utc {
@@ -57,6 +59,33 @@ TEST_F(TimeDaemonsWord, OfLinuxptpHasNoErrorAndEndsSoonAfterItsGrandmaster) {
     }
     for (int second = 9; second < 32'000; ++second) ASSERT_TRUE(follows_nothing(after(1s))) << second;
   }
+}
+
+TEST_F(TimeDaemonsWord, OfPhc2sysCountsOnlyWhilePtp4lHasAGrandmaster) {
+  using enum records::SourceState;
+  for (const auto state : {kUnknown, kFollowing, kLost, kUnreachable}) {
+    write(0, 0);
+    daemon.hear({state, records::SourceProgram::kPtp4l});
+    EXPECT_EQ(follows_nothing(after(1s)), state == kLost || state == kUnreachable);
+  }
+}
+
+TEST_F(TimeDaemonsWord, OfAChronydThatRoundsItsErrorToZeroLastsWhileItFollows) {
+  daemon.hear({records::SourceState::kFollowing, records::SourceProgram::kChronyd});
+  write(0, 0);
+  for (int second = 1; second <= 16; ++second) EXPECT_EQ(after(1s).synchronized, 1) << second;
+  daemon.hear({records::SourceState::kLost, records::SourceProgram::kChronyd});
+  EXPECT_TRUE(follows_nothing(after(1s)));
+}
+
+TEST(Standing, GrowsWithItsAgeAndRunsOutOnceNoDaemonLooks) {
+  const records::Translation last{.standing = {1, 27us, 3us}};
+  EXPECT_EQ(clock::standing_at(last, HostTime{2s}).max_error_ns, 1'027'000);
+  const cotime_standing old = clock::standing_at(last, HostTime{15s});
+  EXPECT_EQ(old.synchronized, 0);
+  EXPECT_EQ(old.max_error_ns, COTIME_UNBOUNDED);
+  EXPECT_EQ(clock::standing_at({.standing = {.synchronized = 1}}, HostTime{2s}).max_error_ns,
+            COTIME_UNBOUNDED);
 }
 
 TEST_F(TimeDaemonsWord, IsKnownToBeOldAtTheFirstLook) {
