@@ -136,6 +136,7 @@ class Agent {
                  .report = [this] { return loop_.report(); },
                  .inherited = loop_.inherited(),
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
+                 .is_adopting = [this] { return loop_.is_adopting(); },
                  .boot = writer_.boot(),
                  .recall = [this](const sync::FailureRecord& noted) { loop_.recall(noted); },
                  .counter = [this] { return writer_.counter_now(); }},

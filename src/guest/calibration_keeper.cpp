@@ -60,6 +60,7 @@ class CalibrationKeeper final : public Service {
     disk_.note_if_hung();
     const Lock lock{mutex_};
     exchange();
+    if (context_.is_adopting()) return;  // The report has yet to keep the stored asymmetry.
     const records::GuestReport report = context_.report();
     const bool due = !saving_ && reconciler_.heard_both() && measured_here(report) &&
                      Steady::now() >= arrived_ + boot_of_all_ &&
@@ -168,7 +169,7 @@ class CalibrationKeeper final : public Service {
       if (notes_.size() > kKeptNotes) notes_.pop_front();
     }
     if (const auto guess = reconciler_.starting_guess();
-        guess && !drafted_ && guess->version > adopted_version_) {
+        guess && !is_own(*guess) && guess->version > adopted_version_) {
       context_.adopt(guess->calibration);
       adopted_version_ = guess->version;
       spdlog::info("calibration: starting from version {}", adopted_version_);
@@ -180,7 +181,12 @@ class CalibrationKeeper final : public Service {
     timescale_ = timescale;
     arrived_ = Steady::now();
     adopted_version_ = 0;
-    drafted_ = false;
+    first_draft_ = last_draft_ = 0;
+  }
+
+  // A disk that could not be read at first may turn out to hold a record that outranks this agent's drafts.
+  [[nodiscard]] bool is_own(const Record& record) const {
+    return first_draft_ <= record.version && record.version <= last_draft_;
   }
 
   // Just after a migration, the report still holds what was learned on the other host.
@@ -205,7 +211,8 @@ class CalibrationKeeper final : public Service {
     automatic_.saved(Steady::now());
     const Record record =
         reconciler_.draft(calibration, date_in(context_.region()->as<transport::GuestRegion>()));
-    drafted_ = true;
+    last_draft_ = record.version;
+    if (first_draft_ == 0) first_draft_ = record.version;
     exchange();
     return record;
   }
@@ -244,7 +251,7 @@ class CalibrationKeeper final : public Service {
     records::GuestReport report;
     auto lacked = Steady::now();
     await(lock, begun, "samples", [&] {
-      report = context_.report();
+      report = context_.is_adopting() ? records::GuestReport{} : context_.report();
       if (!is_measured(report)) {
         lacked = Steady::now();
         return lacked > begun + kEvidenceWait;
@@ -281,14 +288,11 @@ class CalibrationKeeper final : public Service {
     await(lock, begun, "an earlier save", [&] { return !saving_; });
     saving_ = true;
     const std::unique_ptr<bool, void (*)(bool*)> turn{&saving_, [](bool* saving) { *saving = false; }};
-    await_both_copies(lock, begun);
-    const Calibration calibration = await_calibration(lock, begun);
-    Record record = draft(calibration);
-    while (!await_flushes(lock, begun, record)) {
+    for (;;) {
       await_both_copies(lock, begun);
-      record = draft(calibration);
+      const Record record = draft(await_calibration(lock, begun));
+      if (await_flushes(lock, begun, record)) return describe(record);
     }
-    return describe(record);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("not saved: {}", error.what()));
   }
@@ -340,7 +344,8 @@ class CalibrationKeeper final : public Service {
   Steady::time_point host_heard_ = Steady::now();
   std::uint64_t adopted_version_ = 0;
   bool disk_is_needed_ = false;
-  bool drafted_ = false;
+  std::uint64_t first_draft_ = 0;
+  std::uint64_t last_draft_ = 0;
   bool saving_ = false;
   std::deque<std::string> notes_;
   store::DiskThread disk_;

@@ -57,6 +57,8 @@ struct ServiceContext {
   std::optional<records::GuestReport> inherited;
   // Hands a stored calibration to the timing thread.
   std::function<void(const Calibration&)> adopt;
+  // True until report() takes account of the last one.
+  std::function<bool()> is_adopting = [] { return false; };
   std::uint64_t boot = 0;  // Names this boot of this guest.
   // Hands the timing thread what an earlier agent had seen fail.
   std::function<void(const sync::FailureRecord&)> recall = [](const sync::FailureRecord&) {};

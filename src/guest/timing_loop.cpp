@@ -126,7 +126,9 @@ rounds::Action TimingLoop::perform(const rounds::Exchange& exchange) {
 
 rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   // Not before this round has read the host's timescale, since a new one would void the calibration.
-  if (offer_is_new_) machine_.synchronizer().adopt(offered_.value().calibration);
+  if (const NumberedCalibration& offer = offered_.value();
+      std::exchange(offer_adopted_, offer.number) != offer.number)
+    machine_.synchronizer().adopt(offer.calibration);
   const bool found = disrupted();
   // The round's samples may be from beyond a marker too, and there is no page to publish on.
   if (!writer_.has_looked()) return machine_.on(rounds::Published{published_time(), writer_.counter().now()});
@@ -159,6 +161,7 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   const bool withheld = writer_.current().bound.initial == kUnbounded;
   statistics_.count_round(before, withheld ? unbounded(model) : model, machine_.synchronizer().diagnostics(),
                           circumstances_);
+  offer_counted_ = offer_adopted_;
   const HostTime published = published_time();
   if (link_->plugged_in())
     region_->host_status.followed_timescale.store(round_.host.timescale, std::memory_order_relaxed);
@@ -174,7 +177,7 @@ void TimingLoop::begin_round() {
   link_ = &links_.acquire();
   unplug_guard_.emplace();
   region_ = &link_->region();
-  offer_is_new_ = offered_.follow(offer_);
+  offered_.follow(offer_);
   take_consents();
   own_.follow(own_counter_);
   if (recalled_.follow(noted_)) machine_.synchronizer().recall(recalled_.value());
@@ -195,6 +198,7 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   report.page_lost = page_lost_.load() ? 1 : 0;
   if (plugged_in) write_report(report);
   report_.write(report);
+  offer_reported_.store(offer_counted_, std::memory_order_release);
   consents_.end_round(writer_.note(), plugged_region());
   consent_stands_ = writer_.note().consent.stands();
   const sync::FailureRecord& failures = machine_.synchronizer().memory().failures;

@@ -41,6 +41,8 @@ class TimingLoop {
     return statistics_.inherited();
   }
   void adopt(const Calibration& calibration) { offer_.write({++offers_, calibration}); }  // One at a time.
+  // True from adopt() until the report shows what became of it. For the caller of that.
+  [[nodiscard]] bool is_adopting() const { return offer_reported_.load() != offers_; }
   // The counter is not trusted again until a look that begins after this.
   void request_look() { ++look_requests_; }
   template <class Look>
@@ -115,12 +117,14 @@ class TimingLoop {
   transport::Follower<OwnCounter> own_;
   transport::Follower<NumberedCalibration> offered_;
   transport::Follower<sync::FailureRecord> recalled_;
-  bool offer_is_new_ = false;
+  std::uint64_t offer_adopted_ = 0;
+  std::uint64_t offer_counted_ = 0;  // In the statistics.
   bool timescale_is_new_ = false;
 
   transport::Latest<records::GuestReport> report_;
   transport::Checksummed<NumberedCalibration> offer_{};
   std::uint64_t offers_ = 0;
+  std::atomic<std::uint64_t> offer_reported_ = 0;
   transport::Checksummed<OwnCounter> own_counter_{};
   std::atomic<std::uint64_t> look_requests_ = 0;
   transport::Checksummed<sync::FailureRecord> noted_{};

@@ -87,6 +87,7 @@ class Services : public testing::Test {
     const std::scoped_lock lock{mutex_};
     report_ = report;
   }
+  void set_round_late(bool late) { round_is_late_ = late; }
   std::vector<Calibration> adopted() {
     const std::scoped_lock lock{mutex_};
     return adopted_;
@@ -121,6 +122,7 @@ class Services : public testing::Test {
   std::mutex mutex_;
   records::GuestReport report_ = synced_for(1s);  // Enough to save when asked, but not unasked.
   std::vector<Calibration> adopted_;
+  std::atomic<bool> round_is_late_ = false;
   std::uint64_t announcements_ = 0;
   std::atomic<std::size_t> guests_ = 0;
   host::Options host_options_{.state = folder_ / "host"};
@@ -129,19 +131,21 @@ class Services : public testing::Test {
   host::ServiceContext host_context_{.options = host_options_, .guests = [this] {
                                        return std::vector<host::GuestView>{{"one", 1, region_}};
                                      }};
-  guest::ServiceContext guest_context_{.options = guest_options_,
-                                       .commands = commands_,
-                                       .region = [this] { return region_; },
-                                       .report =
-                                           [this] {
-                                             const std::scoped_lock lock{mutex_};
-                                             return report_;
-                                           },
-                                       .adopt =
-                                           [this](const Calibration& calibration) {
-                                             const std::scoped_lock lock{mutex_};
-                                             adopted_.push_back(calibration);
-                                           }};
+  guest::ServiceContext guest_context_{
+      .options = guest_options_,
+      .commands = commands_,
+      .region = [this] { return region_; },
+      .report =
+          [this] {
+            const std::scoped_lock lock{mutex_};
+            return report_;
+          },
+      .adopt =
+          [this](const Calibration& calibration) {
+            const std::scoped_lock lock{mutex_};
+            adopted_.push_back(calibration);
+          },
+      .is_adopting = [this] { return round_is_late_ && !adopted().empty(); }};
   std::unique_ptr<host::Service> replica_;
   std::unique_ptr<guest::Service> keeper_;
   std::optional<control::Server> control_;
@@ -195,6 +199,38 @@ TEST_F(Services, AGuestWhoseDiskIsDeadStartsFromTheHostsCopy) {
   afflict(guest_state(), {.error = true});
   start_agent();
   EXPECT_EQ(show().at("version"), saved.at("version"));
+  EXPECT_THAT(adopted(), ElementsAre(kLearned));
+}
+
+TEST_F(Services, NoSaveIsDraftedFromARoundBeforeTheStoredValuesCame) {
+  save();
+  stop_agent();
+  disk::wipe(guest_state());
+  set_report(synced_for(3s, {.frequency_ppb = kLearned.frequency_ppb}));
+  set_round_late(true);
+  start_agent();
+  auto saved = std::async(std::launch::async, [this] { return save(); });
+  ASSERT_TRUE(eventually([&] { return !adopted().empty(); }));
+  std::this_thread::sleep_for(300ms);
+  EXPECT_EQ(show().at("asymmetry_ns"), kLearned.asymmetry_ns);
+  set_report(synced_for(3s));
+  set_round_late(false);
+  EXPECT_EQ(saved.get().at("asymmetry_ns"), kLearned.asymmetry_ns);
+}
+
+TEST_F(Services, ARecordThatTurnsUpAfterAFailedSaveIsStillTakenIn) {
+  save();
+  stop_agent();
+  stop_daemon();
+  empty_the_mailboxes();
+  disk::wipe(guest_state());
+  afflict(host_state(), {.error = true});
+  set_report(synced_for(1s, {.frequency_ppb = kLearned.frequency_ppb}));
+  start_daemon();
+  start_agent();
+  expect_refusal("the host's disk is failing");
+  afflict(host_state(), {});
+  ASSERT_TRUE(eventually([&] { return !adopted().empty(); }));
   EXPECT_THAT(adopted(), ElementsAre(kLearned));
 }
 
