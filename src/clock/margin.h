@@ -7,6 +7,9 @@
 
 namespace cotime::clock {
 
+// Models round differently from one to the next, by less than this.
+constexpr Nanos kRoundingRoom{4};
+
 // The last moment at which the target's bound allows SYNCED; its anchor if there is none. The model's
 // ceiling and slew play no part: a slew that starts within the limit stays within it.
 [[nodiscard]] inline RawTime synced_end(const ClockModel& model) {
@@ -35,6 +38,22 @@ namespace cotime::clock {
 [[nodiscard]] inline HostTime synced_until(const ClockModel& model) {
   if (model.ceiling != Status::kSynced) return {};
   return host_time(static_cast<std::int64_t>(model.target.at(synced_end(model))));
+}
+
+// The widest that a bound of `first` gets, with no more exchanges, once `passed` of its `margin` is gone. A
+// model's own stays under the chord. The agent may use up the room half as fast again at first, to follow the
+// estimate.
+[[nodiscard]] inline Nanos widest_error(Nanos first, Nanos passed, Nanos margin) {
+  if (passed >= margin) return kSyncedLimit;
+  const double left = real(margin - passed) / real(margin);
+  return kSyncedLimit - Nanos{static_cast<std::int64_t>(real(kSyncedLimit - first) * left * std::sqrt(left))};
+}
+
+// Likewise, from the model's start.
+[[nodiscard]] inline Nanos widest_error(const ClockModel& model, RawTime now) {
+  const RawTime start = model.slew.anchor;
+  return widest_error(reading_at(model, start).error, std::max(now, start) - start,
+                      synced_end(model) - start);
 }
 
 }  // namespace cotime::clock

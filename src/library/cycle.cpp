@@ -12,6 +12,7 @@
 #include <memory>
 #include <utility>
 
+#include "clock/margin.h"
 #include "library/api.h"
 #include "library/hold.h"
 #include "library/scale_reader.h"
@@ -140,7 +141,6 @@ class Cycle {
     }
   }
 
-  // The clock's bound is convex in time, so it stays under the chord from now to the end of SYNCED.
   [[nodiscard]] std::int64_t trusted_until() const {
     const Course course = scale_ ? scale_->course() : Course{};
     const Outlook outlook = reader_.outlook();
@@ -149,8 +149,8 @@ class Cycle {
     const auto after = [&](std::int64_t span) {
       cotime_reading then = outlook.reading;
       then.time_ns += span;
-      then.error_ns += static_cast<std::int64_t>(
-          (Int128{kSyncedLimit.count() - then.error_ns} * span + synced - 1) / synced);
+      const Nanos first = std::min(Nanos{then.error_ns} + kRoundingRoom, kSyncedLimit);
+      if (span > 0) then.error_ns = widest_error(first, Nanos{span}, Nanos{synced}).count();
       return scale_ ? scale_->along(course, then) : then;
     };
     const cotime_reading now = after(0);

@@ -8,9 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using clock::ClockModel;
-
-// Models round differently from one to the next, by less than this.
-constexpr Nanos kRoundingRoom = 4ns;
+using clock::kRoundingRoom;
 
 // The share of the room between the middle's bound and the limit that the clock may use. The rest is for a
 // model that is published late, and for translations.

@@ -1,5 +1,6 @@
 #include "sync/policy.h"
 
+#include "clock/margin.h"
 #include "sync/steering.h"
 
 namespace cotime::sync {
@@ -125,7 +126,9 @@ ClockModel Policy::keep_lock(const ClockModel& current, const Round& round, cons
                              double aim) {
   // What was promised on a shared oscillator lapses if that is no longer vouched for.
   const bool promised = !shared_ || round.evidence.shared();
-  if (const std::optional<ClockModel> synced = margin.synced_model(aim, current, promised)) return *synced;
+  const std::optional<ClockModel> synced = margin.synced_model(aim, current, promised);
+  const Nanos widest = promised && !round.sampled() ? widest_error(current, round.proved.at) : kSyncedLimit;
+  if (synced && reading_at(*synced, round.proved.at).error < widest) return *synced;
   if (promised) return restarted(current, round.proved.at, time_at(current, round.proved.at));
   synced_since_.reset();
   return seek_lock(current, round, margin, aim);

@@ -354,8 +354,8 @@ TEST_F(Cycle, SaysHowLongItStaysTrusted) {
   EXPECT_EQ(cotime_cycle_trusted_until(cycle.get()), cotime_synced_until(clock.get()));
   cycle = open_cycle(clock, 10ms, 3ms, 1us, 500);
   rig.advance(Nanos{cotime_cycle_trusted_until(cycle.get()) - now(clock).time_ns});
-  EXPECT_NEAR(cotime_cycle_now(cycle.get()).error_ns, 498, 2);
-  rig.advance(10ms);
+  EXPECT_NEAR(cotime_cycle_now(cycle.get()).error_ns, 390, 2);  // An agent might have made that 500.
+  rig.advance(115ms);
   EXPECT_EQ(cotime_cycle_trusted_until(cycle.get()), 0);
 }
 

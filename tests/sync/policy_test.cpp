@@ -133,6 +133,19 @@ TEST_F(Policy, AClockNearOneEdgeLastsAsLongAsTheMiddleWouldWithoutItsAgent) {
   EXPECT_EQ(after.broken(), 0);
 }
 
+// cotime_cycle_trusted_until() goes by that.
+TEST(Promise, RoundsWithNoExchangeKeepTheBoundWithinWhatWasSaid) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Rig rig(seed);
+    rig.assurances.shared_oscillator = seed % 2 == 0;
+    rig.run(1);
+    const clock::ClockModel promised = rig.model();
+    ASSERT_EQ(rig.reading().status, Status::kSynced);
+    for (; rig.reading().status == Status::kSynced; rig.run_without_daemon(0.02))
+      ASSERT_LE(rig.reading().error, widest_error(promised, rig.world.raw()) + 1ns) << "seed " << seed;
+  }
+}
+
 TEST_F(Policy, AnAgentThatFindsNoEvidenceWithdrawsThePromise) {
   Synchronizer successor({});
   successor.resume(rig.model(), nullptr, nullptr);

@@ -127,7 +127,8 @@ TEST(CycleOnScale, IsTrustedForAsLongAsItSaidWhileTranslationsAreUnbounded) {
   const Nanos margin{cotime_cycle_trusted_until(axis.cycle.get()) - axis.now().time_ns};
   EXPECT_GT(margin, 300ms);
   axis.guest.advance(margin - margin / 10'000);  // UTC runs faster than the counter.
-  EXPECT_NEAR(axis.now().error_ns, 995, 5);
+  EXPECT_NEAR(axis.now().error_ns, 887, 5);      // An agent might have made that 1,000.
+  while (axis.now().error_ns < 995) axis.guest.advance(1ms);
   cotime_reading reading = cotime_now(axis.clock.get());
   ASSERT_EQ(cotime_to_utc(axis.clock.get(), &reading, &reading), 0);
   EXPECT_EQ(reading.error_ns, COTIME_UNBOUNDED);
