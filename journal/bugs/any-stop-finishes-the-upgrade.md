@@ -9,7 +9,7 @@
 **Fix.** `/usr/libexec/cotime/finish-upgrade` removes the links and restarts the unit. No stop finishes anything. So the drop-in is the same on the way back, and the rule for needrestart has gone.
 Having `state-folder` kill the agent would have cured one caller, and left `OOMPolicy` and every configuration tool.
 
-**Where else.** A way back that was interrupted between the link and the drop-in never got the drop-in. The link now comes last.
+**Where else.** A way back that was interrupted between the link and the drop-in never got the drop-in. The link now comes last. If 0.6.0 began the upgrade, `postinst` takes the `ExecStop` out of its drop-in.
 
 **Test.** `test_every_application_gets_the_kept_release_until_the_command_that_finishes`, in tests/packaging/test_guide_steps.py.
 

@@ -59,6 +59,9 @@ def test_every_application_gets_the_kept_release_until_the_command_that_finishes
     install(vm, "old")
     await_bound(vm)
     install(vm, "new")
+    # As if 0.6.0 had begun the upgrade.
+    vm.sh("echo 'ExecStop=+/bin/rm /run/cotime-kept' >>/run/systemd/system/cotime-guest.service.d/kept.conf; "
+          "DPKG_MAINTSCRIPT_PACKAGE=cotime-guest /var/lib/dpkg/info/cotime-guest.postinst configure 0.6.0")
     vm.sh("systemctl try-restart cotime-guest")  # As state-folder does when a disk has come.
     assert releases() == {"old"}
 
