@@ -29,6 +29,9 @@ class Reference {
 
   [[nodiscard]] bool settable() const { return steered() && clock_ != CLOCK_MONOTONIC; }
 
+  // It has an oscillator of its own, and the kernel does not steer it with the system clock.
+  [[nodiscard]] bool is_device() const { return !path_.empty(); }
+
   // As records::HostStatus::reference.
   [[nodiscard]] std::int64_t code() const { return code_; }
 

@@ -13,7 +13,13 @@ using records::ReferenceState;
 constexpr double kStepNs = 100'000;
 
 // A steady correction of any likely size is no trouble; it is changes that guests must allow for.
-constexpr sync::Envelope kEnvelope{.max_ppm = 10'000};
+// The kernel's clocks come from the counter itself, so only steering moves them. Guests have no envelope to
+// spare for that, since their own oscillators may use it all.
+sync::Envelope envelope_of(const Reference& reference) {
+  constexpr double kMostPpm = 10'000;
+  return reference.steered() && !reference.is_device() ? sync::Envelope{kMostPpm, 0, 0}
+                                                       : sync::Envelope{kMostPpm};
+}
 
 std::optional<platform::Mapping> counter_file_of(const Options& options) {
   if (options.counter.empty()) return std::nullopt;
@@ -62,7 +68,7 @@ ReferenceWatch::ReferenceWatch(const Options& options, const Reference& referenc
       steering_limit_ppm_(reference.steered() ? options.steering_limit_ppm : 0),
       evidence_(first_evidence(reference)),
       counter_(options, evidence_.tick_scale) {
-  proof_.restart(kEnvelope, steering_limit_ppm_);
+  proof_.restart(envelope_of(reference_), steering_limit_ppm_);
   if (evidence_.timescale == 0) return;
   proof_.inherit(evidence_.proved.at, evidence_.proved.offset, evidence_.proved.frequency);
   last_check_ = evidence_.proved.at;
@@ -79,7 +85,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
   const std::uint64_t troubles = news.troubles;
   const auto begin_again = [&] {
     troubles_seen_ = word.troubles;
-    proof_.restart(kEnvelope, steering_limit_ppm_);
+    proof_.restart(envelope_of(reference_), steering_limit_ppm_);
     last_check_ = RawTime::min();
     last_trouble_ = after;
     looks_needed_ = looks + 2;  // One may have begun before the trouble.

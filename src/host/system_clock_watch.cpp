@@ -96,7 +96,9 @@ void SystemClockWatch::update(HostTime now, const PortTable& port_table) {
   const auto seen = look();
   model_.note(clock_.setting());
   kernel_ = kernel_news_.read().value_or(kernel_);
-  if (seen && model_.add(*seen, kernel_, reference_.timescale())) publish(port_table);
+  if (!seen || !model_.add(*seen, kernel_, reference_.timescale())) return;
+  if (const auto& setting = model_.setting()) boot_ = seen->before - (seen->utc - setting->least);
+  publish(port_table);
 }
 
 void SystemClockWatch::publish(const PortTable& port_table) {
@@ -105,7 +107,9 @@ void SystemClockWatch::publish(const PortTable& port_table) {
   const records::Segment& segment = translation.segment;
 
   if (!std::exchange(has_inherited_, true)) counter_.inherit(left_in(port_table));
-  if (counter_.add(translation, !port_table.members.empty())) utc_dropouts_.write(counter_.dropouts());
+  counter_.rebase(segment, boot_);
+  static_cast<void>(counter_.add(translation, !port_table.members.empty()));
+  utc_dropouts_.write(counter_.dropouts());
   translation.utc_dropouts = counter_.dropouts().count;
   if (const auto& setting = model_.setting())
     notes_.system_clock.write({translation, counter_.dropouts(), *setting});

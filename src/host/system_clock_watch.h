@@ -50,6 +50,7 @@ class SystemClockWatch {
   std::atomic_flag keeping_;  // While a responder is in keep(), the others leave it to that one.
   SystemClockModel model_;
   HostTime looked_{};
+  HostTime boot_{};  // The host's, by the reference at the last look.
   KernelReport kernel_;
   transport::Checksummed<KernelReport> kernel_news_{};
   transport::Checksummed<records::Translation> translation_{};

@@ -27,7 +27,7 @@ constexpr const char* kFile = "timescale";
 // A guest slews over a step of up to this much.
 constexpr double kLongestStepNs = 1e9;
 constexpr Nanos kRunOfSteps = std::chrono::seconds{1};
-// The kernel's limit on the steering of CLOCK_BOOTTIME.
+// How far the rates of two oscillators may differ.
 constexpr double kWitnessPpm = 500;
 
 // With its top bits all set, it would pass for a private epoch.
@@ -60,6 +60,15 @@ platform::Mapping create_in(const fs::path& folder) {
   regions::remove_entry(folder / kFile);
   regions::create_entry(folder / kFile, {}, sizeof(TimescaleFile), 0644);
   return map_in(folder, Access::kWrite);
+}
+
+// A clock that cannot be set, and goes on through a suspend. CLOCK_BOOTTIME is steered with `tai`, by up to a
+// tenth, so for a device that steering is taken out. `early` says to which side a delay in here may err.
+Nanos read_witness(const Reference& reference, bool early) {
+  if (!reference.is_device()) return read_clock(CLOCK_BOOTTIME);
+  const Nanos before = read_clock(CLOCK_MONOTONIC);
+  const Nanos sum = read_clock(CLOCK_BOOTTIME) + read_clock(CLOCK_MONOTONIC_RAW);
+  return sum - (early ? read_clock(CLOCK_MONOTONIC) : before);
 }
 
 // How far the reference has advanced beyond what steering explains. It is negative for a step back.
@@ -116,12 +125,12 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
 
 TimescaleRecord TimescaleKeeper::sighted(TimescaleRecord record) const {
   if (!reference_.settable()) return record;
-  const Nanos before = read_clock(CLOCK_BOOTTIME);
+  const Nanos before = read_witness(reference_, true);
   const HostTime reference = reference_.now();
   if (ns(reference) < 0) return record;
   record.before = before;
   record.reference = reference;
-  record.after = read_clock(CLOCK_BOOTTIME);
+  record.after = read_witness(reference_, false);
   return record;
 }
 

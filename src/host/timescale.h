@@ -21,7 +21,7 @@ struct TimescaleRecord {
   std::uint64_t boot = 0;    // Of this host, with its time namespace.
   std::uint64_t choice = 0;  // Of reference.
   std::uint64_t id = 0;
-  // A reading of a reference that can be set, between two of CLOCK_BOOTTIME, which cannot. Otherwise all 0.
+  // A reading of a reference that can be set, between two of a clock that cannot. Otherwise all 0.
   Nanos before{};
   HostTime reference{};
   Nanos after{};

@@ -1,5 +1,7 @@
 #include "host/utc_dropouts.h"
 
+#include <utility>
+
 #include "host/system_clock_model.h"
 #include "library/scales.h"
 
@@ -16,6 +18,11 @@ bool translates_as_synced(const Translation& translation) {
   return translation.limit == records::SteeringLimit::kInForce && clock::in_range(ns(segment.from)) &&
          clock::in_range(Int128{2} * ns(segment.until)) && std::abs(segment.rate) < 1 &&
          clock::line_error(segment, true, segment.until + kLookPeriod, 0) <= real(kSyncedLimit);
+}
+
+Nanos utc_at(const Segment& segment, HostTime time) {
+  return Nanos{static_cast<std::int64_t>(
+      clock::on_scale(clock::Scale::kUtc, segment.calendar, clock::even_time(segment, time)))};
 }
 
 // Why SYNCED does not last from one to the next.
@@ -36,6 +43,20 @@ void UtcDropoutCounter::inherit(const Translation& translation) {
   inherited_ = true;
 }
 
+void UtcDropoutCounter::rebase(const Segment& segment, HostTime boot) {
+  const std::uint64_t timescale = std::exchange(dropouts_.timescale, segment.timescale);
+  moved_ = boot - std::exchange(dropouts_.boot, boot);
+  if (timescale == 0) {
+    // The last daemon left only its translation, so UTC has to tie the two.
+    const bool changed = synced_ && synced_->segment.timescale != segment.timescale &&
+                         clock::in_range(synced_->segment.offset.count());
+    moved_ = changed ? synced_->segment.offset - segment.offset : Nanos{};
+  } else if (timescale == segment.timescale && (segment.flags & Segment::kSettable) == 0) {
+    moved_ = {};
+  }
+  for (UtcDropout& dropout : dropouts_.recent) dropout.began += moved_;
+}
+
 bool UtcDropoutCounter::add(const Translation& translation, bool has_guests) {
   if (!has_guests || translation.limit == records::SteeringLimit::kNone) synced_.reset();
   const HostTime now = translation.segment.until;
@@ -47,9 +68,9 @@ bool UtcDropoutCounter::add(const Translation& translation, bool has_guests) {
     // Readings since the last look lose their bound in hindsight, unless that has only grown.
     const Segment& last = synced_->segment;
     const HostTime began = cause == UtcCause::kBound ? now : last.until;
-    const auto utc = clock::on_scale(clock::Scale::kUtc, last.calendar, clock::even_time(last, began));
     ++dropouts_.count;
-    latest() = {inherited_ ? UtcCause::kDaemonDown : *cause, began, Nanos{static_cast<std::int64_t>(utc)}};
+    latest() = {inherited_ ? UtcCause::kDaemonDown : *cause, cause == UtcCause::kBound ? now : began + moved_,
+                utc_at(last, began)};
     news = true;
   }
   inherited_ = false;
@@ -57,6 +78,7 @@ bool UtcDropoutCounter::add(const Translation& translation, bool has_guests) {
   const bool over = synced_ || translation.limit == records::SteeringLimit::kNone;
   if (over && dropouts_.count > 0 && latest().length == kUnbounded) {
     latest().length = std::max(now - latest().began, Nanos{});
+    latest().ended_utc = utc_at(translation.segment, now);
     news = true;
   }
   return news;

@@ -20,6 +20,7 @@ struct UtcDropout {
   HostTime began{};
   Nanos began_utc{};
   Nanos length = kUnbounded;  // Until it has ended.
+  Nanos ended_utc{};          // The system clock may have been set since it began.
 
   [[nodiscard]] std::string_view cause_name() const {
     return kUtcCauseNames.at(static_cast<std::size_t>(cause));
@@ -31,6 +32,8 @@ struct UtcDropouts {
   std::uint64_t count = 0;
   std::array<UtcDropout, 8> recent{};
   std::uint64_t first_daemon = 0;  // Drawn by the one with which the count began.
+  std::uint64_t timescale = 0;     // Of each `began`.
+  HostTime boot{};                 // The host's, as the reference now has it.
 
   [[nodiscard]] const UtcDropout& numbered(std::uint64_t number) const {
     return recent[number % recent.size()];
@@ -45,6 +48,9 @@ class UtcDropoutCounter {
   // Takes the last translation of the daemon before.
   void inherit(const records::Translation& translation);
 
+  // Moves the dropouts' times along with a reference that has been set or changed. Call it before add().
+  void rebase(const records::Segment& segment, HostTime boot);
+
   // Takes each translation that is published. True if there is news.
   [[nodiscard]] bool add(const records::Translation& translation, bool has_guests);
 
@@ -53,6 +59,7 @@ class UtcDropoutCounter {
  private:
   UtcDropouts dropouts_;
   std::optional<records::Translation> synced_;  // The last one, if it was SYNCED.
+  Nanos moved_{};                               // The reference, since that one.
   bool inherited_ = false;
 };
 

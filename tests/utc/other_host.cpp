@@ -3,12 +3,14 @@
 // Its TAI offset is 37 s. $OTHER_RAW and $OTHER_UTC, if set, are each "OFFSET_NS PPM": that clock is then
 // this line over the machine's CLOCK_MONOTONIC_RAW. With $OTHER_FREE, its system clock follows nothing. With
 // $OTHER_LEAP, it announces a leap second. $OTHER_MAXERROR names a file that holds the kernel's maximum
-// error. $OTHER_STEPS names one that holds a 64-bit count of nanoseconds, by which the system clock was set.
+// error. $OTHER_UPSETS names one that holds the words of Upsets. Any character device is then a PTP clock
+// too.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/timex.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <cstdlib>
@@ -34,14 +36,32 @@ std::optional<Line> line_in(const char* variable) {
   return Line{offset, std::strtod(rest, nullptr) * 1e-6};
 }
 
-const std::atomic<std::int64_t>* map_steps() {
-  const char* const file = std::getenv("OTHER_STEPS");
+struct Upsets {
+  std::atomic<std::int64_t> step_ns;  // Of the system clock.
+  // These two are times of the raw clock, or 0 for never.
+  std::atomic<std::int64_t> ramp_from;  // The system clock's rate then rises by 0.09 ppm a second.
+  std::atomic<std::int64_t> slew_from;  // CLOCK_MONOTONIC and CLOCK_BOOTTIME then gain 2 s in 4.
+};
+
+const Upsets* map_upsets() {
+  const char* const file = std::getenv("OTHER_UPSETS");
   if (file == nullptr) return nullptr;
-  return static_cast<const std::atomic<std::int64_t>*>(
-      ::mmap(nullptr, sizeof(std::int64_t), PROT_READ, MAP_SHARED, ::open(file, O_RDONLY | O_CLOEXEC), 0));
+  return static_cast<const Upsets*>(
+      ::mmap(nullptr, sizeof(Upsets), PROT_READ, MAP_SHARED, ::open(file, O_RDONLY | O_CLOEXEC), 0));
 }
 
-const std::atomic<std::int64_t>* const kSteps = map_steps();
+const Upsets* const kUpsets = map_upsets();
+
+std::int64_t upset_of(clockid_t clock, std::int64_t raw) {
+  const auto since = [raw](std::int64_t from) {
+    return from == 0 ? 0 : std::max<std::int64_t>(raw - from, 0);
+  };
+  if (clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME)
+    return std::min(since(kUpsets->slew_from) / 2, 2 * kSecond);
+  if (clock != CLOCK_REALTIME && clock != CLOCK_TAI) return 0;
+  const double seconds = static_cast<double>(since(kUpsets->ramp_from)) / kSecond;
+  return kUpsets->step_ns + static_cast<std::int64_t>(45 * seconds * seconds);
+}
 
 }  // namespace
 
@@ -50,15 +70,22 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto real = reinterpret_cast<decltype(&clock_gettime)>(::dlsym(RTLD_NEXT, "clock_gettime"));
   static const auto raw = line_in("OTHER_RAW");
   static const auto utc = line_in("OTHER_UTC");
-  // A kernel steers this one with the system clock.
-  if (clock == CLOCK_BOOTTIME && kSteps != nullptr) return real(CLOCK_MONOTONIC_RAW, time);
+  if (kUpsets != nullptr && clock < 0 && (clock & 7) == 3) clock = CLOCK_MONOTONIC_RAW;  // A descriptor's.
+  if (kUpsets != nullptr && (clock == CLOCK_BOOTTIME || clock == CLOCK_MONOTONIC)) {
+    // A kernel steers CLOCK_BOOTTIME with the system clock, which here keeps to the raw one.
+    real(CLOCK_MONOTONIC_RAW, time);
+    const std::int64_t upset = upset_of(clock, time->tv_sec * kSecond + time->tv_nsec);
+    if (clock == CLOCK_MONOTONIC) real(clock, time);
+    *time = {time->tv_sec + (time->tv_nsec + upset) / kSecond, (time->tv_nsec + upset) % kSecond};
+    return 0;
+  }
   if (clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_REALTIME && clock != CLOCK_TAI) return real(clock, time);
   const bool is_raw = clock == CLOCK_MONOTONIC_RAW;
   const auto& line = is_raw ? raw : utc;
   real(line || is_raw ? CLOCK_MONOTONIC_RAW : CLOCK_REALTIME, time);
   std::int64_t now = time->tv_sec * kSecond + time->tv_nsec;
+  if (kUpsets != nullptr) now += upset_of(clock, now);
   if (line) now += line->offset_ns + static_cast<std::int64_t>(line->rate * static_cast<double>(now));
-  if (!is_raw && kSteps != nullptr) now += *kSteps;
   *time = {now / kSecond + (clock == CLOCK_TAI ? kTaiOffset : 0), now % kSecond};
   return 0;
 }

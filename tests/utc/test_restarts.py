@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import re
 import signal
 import sys
 import time
@@ -11,6 +12,7 @@ from rig import PREFIX, WITH_BINDING, run, wait_for
 from test_source import host_clock, wait_for_metrics
 
 SECOND, UNBOUNDED = 10**9, 2**63 - 1
+STEP, RAMP_FROM, SLEW_FROM = range(3)
 
 
 def raw_ns():
@@ -20,21 +22,24 @@ def raw_ns():
 class Host:
     """Its system clock is the raw clock plus `offset`."""
 
-    def __init__(self, plant, reference):
+    def __init__(self, plant, reference, limit_ppm=1):
+        self.limit_ppm, self.log = limit_ppm, plant.folder / "log"
         self.plant, self.reference, self.address = plant, reference, plant.free_address()
-        (plant.folder / "steps").write_bytes(bytes(8))
-        with (plant.folder / "steps").open("r+b") as file:
-            self.steps = memoryview(mmap.mmap(file.fileno(), 8)).cast("q")
+        (plant.folder / "upsets").write_bytes(bytes(24))
+        with (plant.folder / "upsets").open("r+b") as file:
+            self.upsets = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
         self.offset = 1_909_051_200 * SECOND - raw_ns()
         self.start()
         plant.boot("press")
-        wait_for(lambda: plant.in_guest("press", "now").get("utc_status") == "SYNCED", 30, "UTC")
+        best = "HOLDOVER" if reference.startswith("/") else "SYNCED"
+        wait_for(lambda: plant.in_guest("press", "now").get("utc_status") == best, 30, "UTC")
 
     def start(self):
         clocks = {"LD_PRELOAD": str(PREFIX / "tests/other-host.so"), "OTHER_UTC": f"{self.offset} 0",
-                  "OTHER_STEPS": str(self.plant.folder / "steps")}
-        self.plant.start_daemon(self.address, "--reference", self.reference, "--steering-limit-ppm", 1,
-                                env=os.environ | clocks)
+                  "OTHER_UPSETS": str(self.plant.folder / "upsets")}
+        self.plant.start_daemon(self.address, "--reference", self.reference,
+                                "--steering-limit-ppm", self.limit_ppm, env=os.environ | clocks,
+                                stderr=self.log.open("a"))
 
     def metric(self, name):
         lines = wait_for_metrics(self.address, "cotime_host_clock_tai_offset_seconds 37").splitlines()
@@ -49,7 +54,7 @@ def test_a_step_of_the_reference_in_an_outage_takes_the_bound_from_a_guest_with_
     time.sleep(0.5)  # For the daemon to have proved the rate.
     plant.agents["press"].send_signal(signal.SIGSTOP)
     plant.kill(plant.daemon)
-    host.steps[0] = step_ns
+    host.upsets[STEP] = step_ns
     if notes_lost:
         (plant.regions / "daemon.notes").unlink(missing_ok=True)
     host.start()
@@ -69,7 +74,7 @@ print(utc.error_ns)
 def test_a_stretch_that_came_twice_has_no_bound_though_daemon_and_region_are_lost(plant):
     host = Host(plant, "tai")
     last_read = raw_ns() + host.offset + 37 * SECOND
-    host.steps[0] = -950_000_000
+    host.upsets[STEP] = -950_000_000
     wait_for(lambda: host.metric("reference_alarms_total"), 20, "the alarm")
     plant.kill(plant.daemon)
     (plant.regions / "guest-press").unlink()
@@ -86,10 +91,23 @@ def test_a_step_of_the_system_clock_and_its_dropout_outlast_a_restart(plant, see
     host = Host(plant, "raw")
     if not seen:
         plant.kill(plant.daemon)
-    host.steps[0] = -SECOND // 2
+    host.upsets[STEP] = -SECOND // 2
     if seen:
         wait_for(lambda: host_clock(plant)["steps"], 20, "the count")
         plant.kill(plant.daemon)
     host.start()
     assert host.metric("clock_steps_total") == 1
     assert host.metric("since_utc_dropout_seconds") < 60
+
+
+@pytest.mark.parametrize("first, second", [("tai", "raw"), ("raw", "tai"), ("tai", "tai")])
+def test_a_dropout_keeps_its_length_and_ages_when_the_reference_is_changed_or_set(plant, first, second):
+    host = Host(plant, first)
+    plant.kill(plant.daemon)
+    host.reference = second
+    host.upsets[STEP] = -3600 * SECOND * (first == second)
+    host.start()
+    wait_for(lambda: 0 < host.metric("since_utc_dropout_seconds") < 60, 20, "the dropout's end")
+    lengths = wait_for(lambda: re.findall(r"for ([\d.]+) s: utc_daemon_down", host.log.read_text()),
+                       20, "the line for it")
+    assert 0 < float(lengths[0]) < 60

@@ -1,0 +1,23 @@
+"""The daemon blames a steered reference for its own breaches, and for no other clock's."""
+
+import time
+
+from rig import wait_for
+from test_restarts import RAMP_FROM, SLEW_FROM, Host, raw_ns
+
+
+def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
+    host = Host(plant, "tai", limit_ppm=0.05)
+    time.sleep(3)
+    assert host.metric("reference_alarms_total") == 0
+    host.upsets[RAMP_FROM] = raw_ns()
+    wait_for(lambda: host.metric("reference_alarms_total"), 20, "the alarm")
+
+
+def test_a_slew_of_the_system_clock_leaves_a_ptp_device_its_timescale(plant):
+    host = Host(plant, "/dev/null")
+    before = plant.in_guest("press", "now")
+    host.upsets[SLEW_FROM] = raw_ns()
+    time.sleep(4)
+    after = plant.in_guest("press", "now")
+    assert (after["epoch"], after["disruptions"]) == (before["epoch"], before["disruptions"])
