@@ -58,7 +58,7 @@ std::string run_report(const run::Ledger& ledger, bool json) {
     text +=
         fmt::format("cotime run: {} (thread {}), every {}: {} of {} ticks on time, {} late, {} untrusted{}\n",
                     name, tally.thread, span_text(period), on_time, on_time + late + untrusted, late,
-                    untrusted, off == 0 ? "" : fmt::format("; {} other sleeps were off the schedule", off));
+                    untrusted, off == 0 ? "" : fmt::format("; {} other waits were off the schedule", off));
   }
   const std::uint64_t signals = ledger.signals;
   if (signals != 0) {

@@ -57,10 +57,12 @@ Outlook Reader::outlook() noexcept {
     // A model that is about to take over counts if it goes on from this one with no dropout.
     const ClockModel& model = terms.leg_at(result.seen.view.counter).model;
     const bool hands_on = result.seen.view.counter < terms.from && synced_end(model) >= terms.from;
-    if (!hands_on) return {result.reading, synced_until(model), false};
-    const bool goes_on = reading_at(terms.next.model, terms.from).status == Status::kSynced;
-    return {result.reading, goes_on ? synced_until(terms.next.model) : time_at(model, terms.from - Nanos{1}),
-            false};
+    const Nanos widest = widest_error(model, result.seen.view.counter);
+    if (!hands_on) return {result.reading, synced_until(model), false, widest};
+    const Reading next = reading_at(terms.next.model, terms.from);
+    if (next.status != Status::kSynced)
+      return {result.reading, time_at(model, terms.from - Nanos{1}), false, widest};
+    return {result.reading, synced_until(terms.next.model), false, std::max(widest, next.error)};
   };
   return platform::unless_unmendable(
       read, [this] { return Outlook{files().handle.at_mark().reading, HostTime{}, true}; });

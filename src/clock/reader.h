@@ -17,6 +17,7 @@ struct Outlook {
   cotime_reading reading;
   HostTime synced_until;  // Zero unless the reading is SYNCED.
   bool stands;            // The clock is waiting for the agent, and the counter does not move it.
+  Nanos widest{};         // Of a SYNCED reading: what widest_error() allows its bound to be now.
 };
 
 class Reader {

@@ -2,7 +2,7 @@
 add_library(cotime_library STATIC bridge.cpp course.cpp kernel_clock.cpp sleeper.cpp translator.cpp)
 target_link_libraries(cotime_library PUBLIC cotime_clock)
 
-add_library(cotime SHARED api.cpp bridge_api.cpp cycle.cpp hold.cpp translation_api.cpp wait.cpp watch.cpp)
+add_library(cotime SHARED api.cpp bridge_api.cpp cycle.cpp hold.cpp tick_timer.cpp translation_api.cpp wait.cpp watch.cpp)
 add_library(cotime::cotime ALIAS cotime)
 target_link_libraries(cotime PRIVATE cotime_library)
 # Pairing two results into one vector store makes it wait for both, through memory.

@@ -29,9 +29,6 @@ constexpr std::int64_t kHeadStart = 10'000;
 // About 10 us, in which the winner of a race has moved the schedule on.
 constexpr std::uint32_t kSpinsForHolder = 256;
 
-// In ns. While the clock is untrusted its ticks may lie anywhere, so the descriptor rings this often.
-constexpr std::int64_t kGlance = 100'000'000;
-
 // Written under the hold, which orders it. Other threads read it as a hint.
 template <class T>
 class Hint {
@@ -51,6 +48,12 @@ struct Turn {
   std::uint32_t refusals;
   std::uint16_t begun;
   std::uint16_t rung_for;  // The descriptor called for this wait.
+
+  // An event loop has had some of its sleep already.
+  void note_ring(std::optional<Nanos> spare) {
+    rung_for = spare ? 1 : 0;
+    approach.span_ns = spare.value_or(Nanos::zero()).count();
+  }
 };
 
 // A reading on a cycle's timescale. It is a type of its own, so that it cannot be given out as one of the
@@ -84,15 +87,14 @@ class Cycle {
     if (std::exchange(turn.begun, 1) == 0) {
       done();
       if (const int failure = Hold::enrol()) return -failure;
-      turn.rung_for = timer != nullptr && exact && timer->answer() ? 1 : 0;
+      if (timer != nullptr && exact) turn.note_ring(timer->answer());
     }
     Prospect ahead = look(punctuality, tick);
     // The timer rang only for a glance, which claim() answers.
     if (turn.rung_for != 0 && ahead.paced && Nanos{ahead.left} > kNotice) ahead.aim = kNone, ahead.left = 0;
     const auto next_sleep = [&] {
-      // An event loop has slept for most of the period already.
       if (turn.aim != ahead.aim)
-        turn = {{turn.rung_for * parameters_.period}, ahead.aim, 0, 1, turn.rung_for};
+        turn = {{turn.rung_for * turn.approach.span_ns}, ahead.aim, 0, 1, turn.rung_for};
       if (ahead.left > 0) return turn.approach.next_sleep(reader_, Nanos{ahead.left}, punctuality);
       return hold_.taken() ? back_off(turn.refusals) : Nanos::zero();
     };
@@ -105,7 +107,8 @@ class Cycle {
       return -EINTR;
     }
     // Before the spin, so that the system call comes neither between the tick and the caller, nor after it.
-    if (timer != nullptr && (exact || ahead.left <= 0)) set_for_following(*timer, ahead);
+    // But a loop that still holds the last tick must hear of this one.
+    if (timer != nullptr && (exact || ahead.left <= 0) && !hold_.taken()) set_for_following(*timer, ahead);
     return ahead.left <= 0 && hold_.try_take() ? claim(turn, punctuality, timer, tick) : COTIME_WAITING;
   }
 
@@ -130,12 +133,15 @@ class Cycle {
     return {now, woke.epoch + (now.disruptions - woke.disruptions)};
   }
 
-  [[nodiscard]] int recheck(cotime_tick& tick) const {
+  [[nodiscard]] int recheck(cotime_tick& tick) {
     if (!hold_.mine() || tick.deadline_ns != last_.get() || !fired_.get()) return COTIME_UNTRUSTED;
     // A new look at the host's clock may put the present a little before the deadline again.
     for (;;) {
       const CycleReading now = read(tick.woke);
-      if (is_disrupted(now) || !trusts(reader_, now.on_scale, parameters_.max_error)) return COTIME_UNTRUSTED;
+      if (is_disrupted(now) || !trusts(reader_, now.on_scale, parameters_.max_error)) {
+        fired_.set(false);
+        return COTIME_UNTRUSTED;
+      }
       const std::int64_t late = now.on_scale.time_ns - tick.deadline_ns;
       if (late >= 0) return late <= parameters_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
     }
@@ -149,7 +155,8 @@ class Cycle {
     const auto after = [&](std::int64_t span) {
       cotime_reading then = outlook.reading;
       then.time_ns += span;
-      const Nanos first = std::min(Nanos{then.error_ns} + kRoundingRoom, kSyncedLimit);
+      const Nanos first =
+          std::min(std::max(Nanos{then.error_ns}, outlook.widest) + kRoundingRoom, kSyncedLimit);
       if (span > 0) then.error_ns = widest_error(first, Nanos{span}, Nanos{synced}).count();
       return scale_ ? scale_->along(course, then) : then;
     };
@@ -234,7 +241,7 @@ class Cycle {
       move_on(ahead, tick);
       ahead = look(Punctuality::kExact, tick);
     }
-    set_timer(timer, ahead, ahead.paced ? std::min<std::int64_t>(kGlance - ahead.left, 0) : 0);
+    set_timer(timer, ahead, ahead.paced ? std::min<std::int64_t>(kGlance.count() - ahead.left, 0) : 0);
     return Nanos{ahead.left};
   }
 

@@ -18,8 +18,6 @@ constexpr Nanos kBackupSlice = 10ms;
 constexpr Nanos kWarmUp = 5us;
 // A wait shorter than this is not worth a late end to find out whether it could sleep.
 constexpr Nanos kShortestWait = 45us;
-// Beyond this a thread is being kept off the CPU, which spinning does not cure.
-constexpr Nanos kMostLateness = 700us;
 constexpr Nanos kLeastLateness = 2us;  // Below this the steps would round to nothing.
 // Only a sleep shows how late wake-ups are now. A quarter of the 200 ms that RealtimeKit allows without one.
 constexpr Nanos kStale = 50ms;

@@ -17,6 +17,8 @@ constexpr Nanos kSlice = std::chrono::microseconds{600};
 constexpr Nanos kNotice = std::chrono::milliseconds{1};
 // In a VM a shorter timer can expire before the thread has left the CPU, which the kernel counts as no sleep.
 constexpr Nanos kShortestSleep = std::chrono::microseconds{20};
+// Beyond this a thread is being kept off the CPU, which spinning does not cure.
+constexpr Nanos kMostLateness = std::chrono::microseconds{700};
 
 // Whether `now` can be fired on, given that the disruptions and the epoch are still those of the wait.
 [[nodiscard]] inline bool trusts(Reader& reader, const cotime_reading& now, std::int64_t max_error_ns) {

@@ -17,18 +17,9 @@ class TickTimer {
 
   [[nodiscard]] int descriptor() const { return timer_.descriptor(); }
 
-  // Call it as a wait begins. True if the timer has rung since the last one.
-  [[nodiscard]] bool answer() {
-    if (!hold_.try_take()) return false;
-    const RawTime now = reader_.counter().now();
-    const bool is_due = due_ && now >= *due_;
-    if (is_due) answers_.learn(now - *due_, now);
-    const bool rang = is_due || (due_ && timer_.has_rung());  // Its clock may be faster than the counter.
-    due_.reset();
-    aim_.store(kNoAim, std::memory_order_relaxed);
-    hold_.release();
-    return rang;
-  }
+  // Call it as a wait begins. Empty unless the timer has rung since the last one. Else it is the time that
+  // the loop has to spare for this tick: what it has slept, and what is left.
+  [[nodiscard]] std::optional<Nanos> answer();
 
   [[nodiscard]] bool is_set_for(std::int64_t aim) const {
     return aim_.load(std::memory_order_relaxed) == aim;
@@ -40,32 +31,38 @@ class TickTimer {
   void set(std::int64_t aim, TimeLeft time_left) {
     if (is_set_for(aim) || !hold_.try_take()) return;
     aim_.store(aim, std::memory_order_relaxed);
-    Nanos rings_at{};
-    for (int tries = 0; tries < kTries; ++tries) {
+    for (int tries = 1;; ++tries) {
       const RawTime now = reader_.counter().now();
       const Nanos left = time_left();
-      const Nanos span = left - left / kSteering - answers_.lead(period_, Punctuality::kExact, now);
-      due_ = now + span;
-      rings_at = read_clock(CLOCK_BOOTTIME) + span;
-      if (reader_.counter().now() - now < kShortestSleep) break;
+      const Nanos timers_now = read_clock(CLOCK_BOOTTIME);
+      if (reader_.counter().now() - now >= kShortestSleep && tries < kTries) continue;
+      ring_before(now + left, now, timers_now);
+      break;
     }
-    // It fails only if the program has closed the descriptor.
-    static_cast<void>(timer_.set(rings_at, TFD_TIMER_ABSTIME));
     hold_.release();
   }
 
  private:
-  // The timer's clock may run slow by one part in this, by adjtimex's frequency and adjtime together.
-  static constexpr int kSteering = 1000;
   static constexpr int kTries = 3;
   static constexpr std::int64_t kNoAim = INT64_MAX;
+
+  struct Setting {
+    RawTime made;
+    Nanos cpu_time;  // Of the thread that made it.
+    pthread_t thread;
+    RawTime due;
+    RawTime tick;
+    bool in_turn;  // It is put off until the loop has had another cycle's tick.
+  };
+
+  void ring_before(RawTime tick, RawTime now, Nanos timers_now);
 
   const Reader& reader_;
   Nanos period_;
   Timer timer_;
   Hold hold_;
   std::atomic<std::int64_t> aim_{kNoAim};
-  std::optional<RawTime> due_;
+  std::optional<Setting> setting_;
   WakeUps answers_;
 };
 

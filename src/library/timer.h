@@ -12,6 +12,9 @@
 
 namespace cotime::clock {
 
+// Nothing rings when the clock recovers, so a descriptor rings this often until then.
+constexpr Nanos kGlance = std::chrono::milliseconds{100};
+
 class Timer {
  public:
   // Throws std::system_error.

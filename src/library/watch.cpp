@@ -50,12 +50,13 @@ int cotime_watch_check(cotime_watch* watch, cotime_reading* reading, int64_t* sy
   if (now.status != COTIME_SYNCED || disrupted || until < now.time_ns) until = 0;
 
   int reason = disrupted ? COTIME_WATCH_DISRUPTED : COTIME_WATCH_NOT_SYNCED;
-  int64_t next = watch->interval_ns;
+  int64_t next = cotime::clock::kGlance.count();
   if (until != 0) {
     const int64_t left = until - now.time_ns;
     reason = left > watch->notice_ns ? COTIME_WATCH_STEADY : COTIME_WATCH_ENDING;
-    next = std::min(next, with_margin(reason == COTIME_WATCH_STEADY ? left - watch->notice_ns : left));
+    next = with_margin(reason == COTIME_WATCH_STEADY ? left - watch->notice_ns : left);
   }
+  next = std::min(next, watch->interval_ns);
   // The news of a disruption must not put off that of an end which is near.
   if (const int failure = watch->timer.set(cotime::Nanos{disrupted ? 0 : next}); failure < 0) return failure;
   watch->last = now;

@@ -18,12 +18,14 @@ namespace {
 // Each runs once, where a thread that sets a timer may lose its CPU.
 constinit thread_local const std::function<void()>* after_setting_a_timer = nullptr;
 constinit thread_local const std::function<void()>* before_setting_a_timer = nullptr;
+constinit thread_local cotime::Nanos last_setting{};
 }  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.
 extern "C" [[gnu::visibility("default")]] int timerfd_settime(int timer, int flags, const itimerspec* when,
                                                               itimerspec* old) noexcept {
   if (const auto* const event = std::exchange(before_setting_a_timer, nullptr)) (*event)();
+  last_setting = std::chrono::seconds{when->it_value.tv_sec} + cotime::Nanos{when->it_value.tv_nsec};
   const auto result = static_cast<int>(::syscall(SYS_timerfd_settime, timer, flags, when, old));
   if (const auto* const event = std::exchange(after_setting_a_timer, nullptr)) (*event)();
   return result;
@@ -350,6 +352,38 @@ TEST_F(Cycle, JudgesAHeldTickAgain) {
   EXPECT_EQ(cotime_cycle_recheck(cycle.get(), &tick), COTIME_UNTRUSTED);
 }
 
+TEST_F(Cycle, RevivesNoTickThatItHasCalledUntrusted) {
+  cycle = open_cycle(clock, 10ms, 3ms, 1h, 500);
+  hold_second_tick();
+  rig.advance(1s);
+  ASSERT_EQ(cotime_cycle_recheck(cycle.get(), &tick), COTIME_UNTRUSTED);
+  rig.resync();
+  ASSERT_LE(now(clock).error_ns, 500);
+  EXPECT_EQ(cotime_cycle_recheck(cycle.get(), &tick), COTIME_UNTRUSTED);
+}
+
+// Each has a new thread, which has learned nothing and serves no other cycle.
+TEST_F(Cycle, RingsNoSoonerThanAnEarlierTickOfTheSameLoop) {
+  std::jthread([&] {
+    const OpenCycle later = open_cycle(clock, 10ms, 3ms + 50us, 1us);
+    ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
+    const Nanos before = read_clock(CLOCK_BOOTTIME);
+    ASSERT_GE(cotime_cycle_fd(later.get()), 0);
+    EXPECT_GE(last_setting - before, 3ms - 4us);
+  }).join();
+}
+
+TEST_F(Cycle, SleepsForALoopThatWasTooBusyToSleepBeforeTheRing) {
+  std::jthread([&] {
+    ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
+    for (const Nanos end = read_clock(CLOCK_THREAD_CPUTIME_ID) + 2850us;
+         read_clock(CLOCK_THREAD_CPUTIME_ID) < end;)
+      continue;
+    rig.advance(2850us);
+    EXPECT_EQ(step_or_sleep(cycle, tick), -EINTR);
+  }).join();
+}
+
 TEST_F(Cycle, SaysHowLongItStaysTrusted) {
   EXPECT_EQ(cotime_cycle_trusted_until(cycle.get()), cotime_synced_until(clock.get()));
   cycle = open_cycle(clock, 10ms, 3ms, 1us, 500);
@@ -427,6 +461,16 @@ TEST_F(CycleInALoop, RingsInTimeThoughTheThreadLostItsCpuAsItSetTheTimer) {
   const std::function<void()> stall = [] { std::this_thread::sleep_for(50ms); };
   before_setting_a_timer = &stall;
   EXPECT_LE(time_to_ring(), Nanos{40min} * 999 / 1000 - 50ms);
+}
+
+TEST_F(CycleInALoop, IsNotSilencedByABackupThatCannotTakeTheTick) {
+  ASSERT_EQ(minutes_to_ring(), 40);
+  advance_to(11h + 30min);
+  ASSERT_EQ(std::get<0>(wait()), COTIME_LATE);
+  advance_to(12h + 1ms);
+  cotime_cycle_turn backup{.backup = 1};
+  std::jthread([&] { EXPECT_EQ(cotime_cycle_step(cycle.get(), &backup, &tick), COTIME_WAITING); }).join();
+  EXPECT_EQ(minutes_to_ring(), 30);
 }
 
 TEST_F(CycleInALoop, GivesANewEdgeAfterASignal) {

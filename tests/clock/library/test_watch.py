@@ -49,6 +49,16 @@ def test_with_the_agent_dead_notice_comes_before_the_end(plant, own_clock):
         assert end.reading.time_ns >= promised
 
 
+def test_a_watch_with_a_long_interval_finds_the_recovery_that_its_next_notice_needs(plant, own_clock):
+    plant.kill(plant.daemon)
+    plant.on_host("mark", "press")
+    with own_clock.watch(0, HOUR) as watch:
+        assert next_news(watch, Reason.DISRUPTED).reason is Reason.NOT_SYNCED
+        plant.start_daemon()
+        while next_news(watch, Reason.NOT_SYNCED).reason is not Reason.STEADY:
+            pass
+
+
 def test_asyncio_hears_of_a_disruption_once(plant, own_clock):
     async def reasons():
         heard = asyncio.Queue()

@@ -1,0 +1,71 @@
+#include "library/tick_timer.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace cotime::clock {
+namespace {
+
+// The timer's clock may run slow by one part in this, by adjtimex's frequency and adjtime together.
+constexpr int kSteering = 1000;
+// Of ticks that are closer than this, either may seem the earlier by the counter.
+constexpr Nanos kTogether = std::chrono::microseconds{5};
+
+// The next tick of a cycle that this thread serves.
+struct Appointment {
+  const TickTimer* timer;
+  RawTime tick;
+  Nanos period;
+};
+constinit thread_local std::array<Appointment, 8> appointments{};
+
+// Returns the last tick of another cycle before it, if there is one.
+RawTime make_appointment(const Appointment& own, RawTime now) {
+  RawTime before = RawTime::min();
+  Appointment* place = &*std::ranges::min_element(appointments, {}, &Appointment::tick);
+  for (Appointment& other : appointments) {
+    const Nanos ahead = own.tick - kTogether - other.tick;
+    if (other.timer == own.timer) {
+      place = &other;
+    } else if (other.timer != nullptr && now - other.tick < other.period && ahead >= Nanos::zero()) {
+      before = std::max(before, other.tick + ahead / other.period * other.period);
+    }
+  }
+  *place = own;
+  return before;
+}
+
+}  // namespace
+
+std::optional<Nanos> TickTimer::answer() {
+  if (!hold_.try_take()) return std::nullopt;
+  const RawTime now = reader_.counter().now();
+  const std::optional<Setting> setting = std::exchange(setting_, std::nullopt);
+  std::optional<Nanos> spare;
+  // The timer's clock may be faster than the counter.
+  if (setting && (now >= setting->due || timer_.has_rung())) {
+    Nanos slept = now - setting->made;
+    if (setting->thread == ::pthread_self()) slept -= read_clock(CLOCK_THREAD_CPUTIME_ID) - setting->cpu_time;
+    // A loop that was busy all along is late by the lead itself, less its spare time.
+    if (now >= setting->due && slept >= kShortestSleep && !setting->in_turn)
+      answers_.learn(now - setting->due, now);
+    spare = std::clamp(slept + (setting->tick - now), Nanos::zero(), period_);
+  }
+  aim_.store(kNoAim, std::memory_order_relaxed);
+  hold_.release();
+  return spare;
+}
+
+void TickTimer::ring_before(RawTime tick, RawTime now, Nanos timers_now) {
+  const RawTime wanted = tick - std::min(answers_.lead(period_, Punctuality::kExact, now), kMostLateness);
+  // Its wait would spin through that tick.
+  const RawTime others = make_appointment({this, tick, period_}, now);
+  const RawTime due = std::max(wanted, others) - (tick - now) / kSteering;
+  // It fails only if the program has closed the descriptor.
+  static_cast<void>(timer_.set(timers_now + (due - now), TFD_TIMER_ABSTIME));
+  const Nanos cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  setting_ = {reader_.counter().now(), cpu_time, ::pthread_self(), due, tick, others > wanted};
+}
+
+}  // namespace cotime::clock
