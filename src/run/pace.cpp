@@ -67,10 +67,11 @@ std::int64_t Pace::grid(std::int64_t period) const {
   return period <= kLongestUnaskedStep ? period : asked;
 }
 
-// Every loop sees the leader's steps, so the one with the shortest leads. Among equals, that which was named.
+// Every loop sees the leader's steps, so the fastest leads. Among equals, that which was named.
 bool Pace::outranks(std::int64_t period, Lead lead) const {
   const auto rank = [this](std::int64_t each) {
-    return std::tuple(std::max(grid(each), kHarmlessStep), each != ledger_.schedule.period, grid(each));
+    const std::int64_t span = std::max(each, grid(each));
+    return std::tuple(std::max(span, kHarmlessStep), each != ledger_.schedule.period, span);
   };
   return lead.period == 0 || rank(period) < rank(lead.period);
 }

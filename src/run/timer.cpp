@@ -194,8 +194,26 @@ std::int64_t Timer::bell_lead(std::int64_t now) {
 // A relative time means the same on every clock.
 void Timer::ring_at(int file, std::int64_t kernel_time) {
   rings_at_ = kernel_time;
-  const itimerspec bell{to_timespec(Nanos{period_}), for_kernel(kernel_time, kernel_now())};
+  const std::int64_t before = kernel_now();
+  const itimerspec bell{to_timespec(Nanos{period_}), for_kernel(kernel_time, before)};
   COTIME_NEXT(timerfd_settime)(file, 0, &bell, nullptr);
+  bell_ = {std::max(kernel_time, before + 1), kernel_now() - before};
+}
+
+// The program may set the timer through a duplicate of its descriptor, or in another process. With the same
+// period, that shows only in the phase of the kernel's expiries. True if this has taken up such a setting.
+bool Timer::adopt_others_setting(int file) {
+  if (rings_at_ == 0) return false;
+  itimerspec setting{};
+  const std::int64_t before = kernel_now();
+  COTIME_NEXT(timerfd_gettime)(file, &setting);
+  const std::int64_t width = kernel_now() - before;
+  const std::int64_t next = before + plain_time(&setting.it_value).value_or(0);
+  const bool ours = modulo(next + width - bell_.earliest, period_) <= width + bell_.width;
+  if (ours || next == before || time_suspended() - suspended_ > kHarmlessStep) return false;
+  setting = {};
+  replace(next + width + program_offset(), period_, setting);
+  return true;
 }
 
 void Timer::ring_for_next(int file, const Fix& fix, bool in_stages) {
@@ -203,6 +221,7 @@ void Timer::ring_for_next(int file, const Fix& fix, bool in_stages) {
   std::int64_t left = aim.left;
   rings_at_ = fix.kernel;  // It counts among the timers that run.
   if (aim.on_tick) left += drift_over(left) - (period_ > kLeastSpare ? bell_lead(fix.kernel) : 0);
+  if (!aim.on_tick) left += slack_until(aim.time);
   ring_at(file, fix.kernel + (in_stages && left > kLongestStage ? left / 2 : left));
 }
 
@@ -274,11 +293,15 @@ Timer::Answer Timer::answer(int file, std::uint64_t& count, std::uint64_t bell, 
       period_ = rings_at_ = 0;
       return cancelled ? Answer::kNotYet : Answer::kGiven;
     }
+    if (adopt_others_setting(file)) return Answer::kGiven;
     loop_.enrol();
     due = take(file, count, fix, in_stages);
   }
-  if (!due.aim) return Answer::kNotYet;
-  Aim& aim = *due.aim;
+  return due.aim ? wait_for(file, due, *due.aim) : Answer::kNotYet;
+}
+
+// Only the signal of lost trust ends it. Any other counts as one that came just after the expiry.
+Timer::Answer Timer::wait_for(int file, const Due& due, Aim aim) {
   for (Aim::End end = Aim::End::kLost;;) {
     const Look look = look_at_trust();
     const bool lost = look.fix.stretch() != aim.fix.stretch();

@@ -41,10 +41,12 @@ class Timer {
   void replace(std::int64_t first, std::int64_t period, itimerspec& old);
   bool show(itimerspec& setting) const;
   void ring_at(int file, std::int64_t kernel_time);
+  [[nodiscard]] bool adopt_others_setting(int file);
   void ring_for_next(int file, const Fix& fix, bool in_stages);
   void ring_again(int file, bool in_stages);
   [[nodiscard]] Due take(int file, std::uint64_t rings, const Fix& fix, bool in_stages);
   [[nodiscard]] Answer answer(int file, std::uint64_t& count, std::uint64_t bell, bool in_stages);
+  [[nodiscard]] Answer wait_for(int file, const Due& due, Aim aim);
 
   std::atomic<int> file_ = -1;
   std::atomic<std::uint64_t> settings_ = 0;  // How often the program has set it.
@@ -53,6 +55,10 @@ class Timer {
 
   // These are under the lock, as is every change of those above but the first.
   std::int64_t next_ = 0;  // The first expiry that has not been read, on the program's clock.
+  struct {
+    std::int64_t earliest;
+    std::int64_t width;
+  } bell_{};  // When the kernel has really put it.
   std::int64_t suspended_ = 0;
   bool repeated_ = false;  // An expiry of this setting has been read.
   Loop loop_;

@@ -37,9 +37,16 @@ template <class SetAndGet>
   return std::nullopt;
 }
 
-// What a span of the program's clock may gain on the kernel's, at the present drift.
+// By how much a span of the schedule's clock will be longer on the kernel's. A time daemon's fast slew is
+// soon over.
 [[nodiscard]] inline std::int64_t drift_over(std::int64_t span) {
-  return static_cast<std::int64_t>(static_cast<double>(std::max<std::int64_t>(span, 0)) * ledger()->drift);
+  constexpr double kMostLasting = 500e-6;
+  constexpr double kSoon = 1e9;
+  const double drift = ledger()->drift;
+  const double whole = std::max(static_cast<double>(span), 0.0);
+  const double soon = std::min(whole, kSoon);
+  return static_cast<std::int64_t>(soon * drift +
+                                   (whole - soon) * std::clamp(drift, -kMostLasting, kMostLasting));
 }
 
 // What a timer's expiry is put off by. The program's clock has the kernel's rate until a loop locks, and then

@@ -81,6 +81,13 @@ void slow_beside_fast() {
   require(loop(deadline, 100ms, 10) < before + 50ms, "the slow loop stood for a period");
 }
 
+void fast_after_slow() {
+  Nanos deadline = now() - 3s;
+  std::thread([&] { loop(deadline, 1s, 3); }).join();
+  loop(deadline = time_with_phase(4ms, 2ms), 4ms, 3);
+  require((deadline - lead() + 50us) % 4ms < 100us, "a slow loop keeps a fast one from being punctual");
+}
+
 void little_to_spare() {
   constexpr int kSleeps = 2000;
   Nanos deadline = now();
@@ -163,6 +170,7 @@ int main(int argc, char** argv) {
                    {"begins_again", begins_again},
                    {"stages", stages},
                    {"slow_beside_fast", slow_beside_fast},
+                   {"fast_after_slow", fast_after_slow},
                    {"little_to_spare", little_to_spare},
                    {"stalls", stalls},
                    {"overruns", overruns},

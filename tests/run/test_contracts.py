@@ -27,14 +27,14 @@ def start_locked(plant, *words):
 
 
 @pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "stages", "executes", "little_to_spare",
-                                  "crowded", "cancelled"])
+                                  "fast_after_slow", "crowded", "cancelled"])
 def test_loops_that_sleep(press, case):
     assert report_of(press, SLEEPS, case)["loops"]
 
 
 @pytest.mark.parametrize("case", ["set_after_each_expiry", "read_by_many_threads", "forked_within_a_read",
                                   "handler_within_a_read", "stopped_within_a_read", "put_off_within_a_read",
-                                  "slow"])
+                                  "put_off_through_a_duplicate", "slow"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
 

@@ -92,6 +92,14 @@ void put_off_within_a_read() {
   require(::timerfd_gettime(timer, &setting) == 0 && setting.it_value.tv_sec / 100 == 35, "the hour is lost");
 }
 
+void put_off_through_a_duplicate() {
+  start_timer();
+  take_expiries(1);
+  next_expiry = time_with_phase(kPeriod, kPeriod / 2) + 10 * kPeriod;
+  set_timer(::dup(timer), next_expiry, kPeriod, TFD_TIMER_ABSTIME);
+  take_expiries(4);
+}
+
 void slow() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
   const Nanos first = now() + 100ms;
@@ -124,6 +132,7 @@ int main(int /*argc*/, char** argv) {
                          {"handler_within_a_read", handler_within_a_read},
                          {"stopped_within_a_read", stopped_within_a_read},
                          {"put_off_within_a_read", put_off_within_a_read},
+                         {"put_off_through_a_duplicate", put_off_through_a_duplicate},
                          {"slow", slow},
                          {"blocked_until_signalled", blocked_until_signalled}});
 }
