@@ -297,6 +297,7 @@ Timer::Answer Timer::answer(int file, std::uint64_t& count, std::uint64_t bell, 
     loop_.enrol();
     due = take(file, count, fix, in_stages);
   }
+  count = due.count;
   return due.aim ? wait_for(file, due, *due.aim) : Answer::kNotYet;
 }
 
@@ -316,7 +317,6 @@ Timer::Answer Timer::wait_for(int file, const Due& due, Aim aim) {
     if (end == Aim::End::kLost) aim.on_tick = aim.fix.trusted = false;
     if (end == Aim::End::kLost || end == Aim::End::kSignal) continue;
     aim.arrive(end, due.tally);
-    count = due.count;
     return Answer::kGiven;
   }
 }
