@@ -31,9 +31,8 @@ const char* cotime_strerror(int result) {
       return "the clock page has another layout version than this library: after an upgrade, restart "
              "cotime-guest and then this program";
     case -ENODEV:
-      return "the guest's region or vmclock device is gone, hidden or closed to this process, and no agent "
-             "is "
-             "there to lend it";
+      return "the guest's region or vmclock device is gone, closed to this user or hidden from this process, "
+             "and no agent is there to lend it";
     case -EAGAIN:
       return "the limit on locked memory is reached: a handle needs 64 KiB more (ulimit -l, LimitMEMLOCK)";
     case -ENOMEM:

@@ -8,7 +8,6 @@
 #include <iterator>
 
 #include "base/errors.h"
-#include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "base/shortfalls.h"
 #include "clock/writer.h"
@@ -85,12 +84,12 @@ bool is_replaced(const fs::path& path, std::uint64_t number) {
   return named != 0 && named != number;
 }
 
-// A VM's region is marked when it is made. If that was before this kernel started, it has missed no claim.
+// A VM's region is marked when it is made. If that was before its TSC started, it has missed no claim.
 bool is_unclaimed_since_boot(const Files& files) {
   const View view = view_of(files.notes.shared, {{0}});
   return files.claim().page == 0 && view.marked.timescale != 0 &&
          view.marked.timescale == view.host.timescale &&
-         view.host.time - read_clock(CLOCK_BOOTTIME) > view.marked.time;
+         view.host.time - view.counter.time_since_epoch() > view.marked.time;
 }
 
 // Closed if it cannot be.

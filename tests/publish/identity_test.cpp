@@ -3,7 +3,6 @@
 
 #include <future>
 
-#include "base/kernel_clocks.h"
 #include "clock/confinement.h"
 #include "clock/loan.h"
 #include "clock/rig.h"
@@ -159,7 +158,7 @@ TEST_F(Identity, ACleanBootBesideALateDiskGetsTheTimescalesEpoch) {
     static_cast<void>(platform::Descriptor::open(state / "last-page", O_RDWR));
     return !rig.writer->had_earlier_page();
   };
-  EXPECT_TRUE(is_clean(true, read_clock(CLOCK_BOOTTIME) + 1h));
+  EXPECT_TRUE(is_clean(true, Rig::kStart + 1s));
   ASSERT_FALSE(is_clean(true, 1s)) << "it may have been restored";
   known_bug("clean-boot-gets-a-drawn-epoch", is_clean(false, 1s));
 }
