@@ -3,6 +3,7 @@
 #include <sys/time.h>
 
 #include <csignal>
+#include <thread>
 
 #include "clock/rig.h"
 #include "transport/deadline_store.h"
@@ -15,10 +16,12 @@ class Interruptions {
  public:
   explicit Interruptions(std::function<void()> stall) {
     action = std::move(stall);
+    interrupted = std::this_thread::get_id();
     struct sigaction handler{};
     handler.sa_flags = SA_RESTART;
     handler.sa_handler = [](int) {
-      action();
+      // The kernel may pick another thread, such as the one that writes `last-page`.
+      if (std::this_thread::get_id() == interrupted) action();
       if (running) arm(50);
     };
     ::sigaction(SIGALRM, &handler, nullptr);
@@ -40,6 +43,7 @@ class Interruptions {
 
   static inline std::function<void()> action;
   static inline std::atomic<bool> running;
+  static inline std::thread::id interrupted;
 };
 
 // The counter moves only in stalls, and each ends with a reading. So any other change of the clock is a step.
