@@ -39,6 +39,25 @@ TEST(Unseen, ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong) {
   EXPECT_TRUE(takes_back_the_jump(4us));
 }
 
+TEST(Unseen, ADriftOutOfTheEnvelopeIsFoundWrongFromItsFirstFalseBound) {
+  std::uint64_t seed = 0;
+  for (const double ramp : {0.3, -0.3, 0.5, -0.5, 1.0, -1.0, 3.0, -3.0}) {
+    Rig rig(++seed);
+    rig.run(8);
+    const HostTime began = rig.reading().time;
+    rig.world.wander = [ramp, from = rig.world.elapsed()](double now) { return ramp * (now - from); };
+    HostTime first_false = HostTime::max();
+    std::optional<clock::Stretch> found;
+    for (int step = 0; step < 1000 && !found; ++step, found = rig.take_retracted()) {
+      if (rig.run(0.01).dishonest != 0) first_false = std::min(first_false, rig.reading().time);
+    }
+    ASSERT_TRUE(found && first_false != HostTime::max()) << ramp;
+    const HostTime from = found.value_or(clock::Stretch{}).from;
+    EXPECT_LE(from, first_false) << ramp;
+    EXPECT_GE(from, began) << ramp;
+  }
+}
+
 TEST(Unseen, AJumpBeforeOtherSettingsIsFoundThoughThePageDropsTheirFirstModel) {
   for (const Nanos jump : {0us, 100us}) {
     Rig rig(1);
