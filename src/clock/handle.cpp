@@ -201,7 +201,8 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
 
     const Mark in_force = before.generation < terms.consented ? Mark{} : before;
     Outcome outcome = outcome_of(result.seen, in_force, earlier, shared.member, result.lost);
-    if (is_in_doubt(terms, doubts)) outcome = doubted(outcome);
+    result.doubts = is_in_doubt(terms, doubts);
+    if (result.doubts) outcome = doubted(outcome);
     if (outcome.mark != before && !swap_mark(before, outcome.mark)) continue;
     if (is_first_to_meet(result.seen, met)) least = counted.reported + 1;
     std::uint32_t disruptions = counted.reported + 1;  // The loss counts for good on the next files.

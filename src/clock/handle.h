@@ -31,8 +31,9 @@ class HandleState {
   // What a careful read saw, and made of it.
   struct Careful : Issued {
     Look seen;
-    bool stands;  // The counter does not move this handle's clock.
-    bool lost;    // Its files are.
+    bool stands;          // The counter does not move this handle's clock.
+    bool lost;            // Its files are.
+    bool doubts = false;  // No marker may be able to reach it.
   };
 
   // With `doubts`, the handle has no bound from now until the agent publishes again.

@@ -17,17 +17,15 @@ bool fall_together(const Leg& earlier, const Leg& later) {
            earlier.model.contradictions == later.model.contradictions));
 }
 
-// Readers lost their bound before anything could go wrong.
-bool came_beforehand(const Inquest::Case& change) {
-  return change.cause == Disruption::kMarker ||
-         (change.cause == Disruption::kAlarm && !change.region_lost &&
-          change.next.markers.signal.has_only_warned_since(change.before.markers.signal));
+Omen omen_in(const Inquest::Case& change) {
+  const Omen omen = omen_of(change.cause, change.before.markers.signal, change.next.markers.signal);
+  return change.cause == Disruption::kAlarm && change.region_lost ? Omen::kUnknowable : omen;
 }
 
 bool raises_a_question(const Inquest::Case& change) {
   const Leg& before = change.before.next;
   const Leg& next = change.next.next;
-  if (!before.is_bounded() || came_beforehand(change)) return false;
+  if (!before.is_bounded() || omen_in(change) == Omen::kHarmless) return false;
   return next.model.contradictions > before.model.contradictions || next.model.withdraws != 0 ||
          !next.is_bounded();
 }
@@ -45,6 +43,20 @@ RawTime by_its_scale(const Question& question, RawTime now) {
 }
 
 }  // namespace
+
+Omen omen_of(Disruption cause, records::Signal before, records::Signal now) {
+  if (cause == Disruption::kNone) return Omen::kNone;
+  // A new region counts its alarms from zero.
+  if (cause == Disruption::kMarker) {
+    const bool alarmed =
+        before.present() && !shows_a_loss(now) && now.findings() != 0 && now.findings() != before.findings();
+    return alarmed ? Omen::kUnknowable : Omen::kHarmless;
+  }
+  if (cause != Disruption::kAlarm) return Omen::kDamning;
+  if (shows_a_loss(now)) return Omen::kUnknowable;
+  if (now.alarms() == before.alarms() || now.findings() != before.findings()) return Omen::kDamning;
+  return now.blind() ? Omen::kOpen : Omen::kHarmless;
+}
 
 void Retractions::add(std::uint64_t first, std::uint64_t last) {
   if (first > runs_[0].end) {
@@ -103,16 +115,12 @@ Inquest::Finding Inquest::decide(const Case& change) {
   if (Stretch& stretch = question_.stretch; before.is_bounded() && !question_.inherited)
     stretch.until = std::max(stretch.from, held_time(before.model, change.next.published_at));
   if (next.model.contradictions > before.model.contradictions) return convict();
-  if (came_beforehand(change)) {
-    // The counter may rightly have jumped, so no later bound says anything of this one.
-    open_ = false;
-    return {};
-  }
-  if (change.cause != Disruption::kNone) {
-    if (before.is_bounded() && !(change.cause == Disruption::kAlarm && change.region_lost)) return convict();
-    // A marker or an alarm may have been lost with the region, so stamps cannot wait for the answer.
-    return {question_.since, std::nullopt};
-  }
+  const Omen omen = omen_in(change);
+  // The counter may rightly have jumped, so no later bound says anything of this one.
+  if (omen == Omen::kHarmless || change.cause == Disruption::kMarker) open_ = false;
+  if (omen == Omen::kHarmless || omen == Omen::kOpen) return {};
+  if (omen == Omen::kDamning && before.is_bounded()) return convict();
+  if (omen != Omen::kNone) return {question_.since, std::nullopt};
 
   // An exchange leaves the clock running free only if it is far ahead, or on a timescale that has ended.
   if (next.model.free_running && has_exchange_since(before.model, next.model)) return convict();

@@ -42,6 +42,18 @@ class Retractions {
   return !signal.present() || signal.voided();
 }
 
+// What a disruption says of the bounds since the last exchange.
+enum class Omen : std::uint8_t {
+  kNone,
+  kHarmless,    // Readers lost their bound before anything could go wrong.
+  kOpen,        // The next exchange will tell.
+  kUnknowable,  // A marker or an alarm may have been lost, or nobody knows which came first. Stamps cannot
+                // wait.
+  kDamning,
+};
+
+[[nodiscard]] Omen omen_of(Disruption cause, records::Signal before, records::Signal now);
+
 // Each page measures the TSC's scale afresh. That is 0 for a counter file.
 [[nodiscard]] constexpr RawTime rescaled(RawTime counter, std::uint64_t from, std::uint64_t to) {
   return from == 0 ? counter : raw_time(static_cast<std::int64_t>(Int128{ns(counter)} * to / from));

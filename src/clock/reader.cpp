@@ -15,6 +15,15 @@ bool lacks_only_its_ceiling(const Files& files, const Terms& terms) {
          !files.handle.has_read_after(terms.generation);
 }
 
+// The agent will take the young stamps back when it sees the same, but it may be down.
+bool bodes_ill(const HandleState::Careful& read) {
+  const Look& seen = read.seen;
+  // On lost files the clock is held whatever the counter does.
+  const bool held_for_loss = read.lost && seen.verdict.disruption == Disruption::kWentBack;
+  return read.doubts || (!held_for_loss && omen_of(seen.verdict.disruption, seen.terms.markers.signal,
+                                                   seen.view.markers.signal) >= Omen::kUnknowable);
+}
+
 }  // namespace
 
 Issued Reader::read_otherwise() noexcept {
@@ -82,7 +91,8 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
     for (HandleState::Careful result;;) {
       const Files& current = files();
       read_carefully(result);
-      const bool vouches = !result.lost || lacks_only_its_ceiling(current, result.seen.terms);
+      const bool vouches =
+          (!result.lost || lacks_only_its_ceiling(current, result.seen.terms)) && !bodes_ill(result);
       const Record record = vouches ? record_on(current.page, result.seen.terms) : settled_on(current.page);
       if (&files() == &current) return record;
     }

@@ -107,7 +107,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
   ReferenceStanding::Word next;
   do {
     next = {word.troubles + 1, static_cast<std::uint16_t>(found),
-            word.fine() ? std::uint16_t{1} : word.alarm_owed};
+            word.fine() ? static_cast<std::uint16_t>(found) : word.alarm_owed};
   } while (!standing_.word_.compare_exchange_weak(word, next));
   if (word.fine()) ++standing_.alarms_;
   standing_.news_seen_ = troubles;

@@ -46,8 +46,9 @@ class ReferenceStanding {
   // Changes with every trouble, and when the reference is fine again.
   struct Word {
     std::uint32_t troubles = 0;
-    std::uint16_t state = 0;       // A records::ReferenceState.
-    std::uint16_t alarm_owed = 0;  // Readers must be told, now, that their bounds are void.
+    std::uint16_t state = 0;  // A records::ReferenceState.
+    std::uint16_t alarm_owed =
+        0;  // The trouble for which readers must be told, now, that their bounds are void.
 
     [[nodiscard]] bool fine() const { return state == 0; }
     friend bool operator==(const Word&, const Word&) = default;

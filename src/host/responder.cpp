@@ -212,7 +212,9 @@ bool Responder::keep_house() {
 
   const ReferenceStanding::Word standing = watch_.check();
   if (standing.alarm_owed != 0) {
-    for (const Port* port : server_.ports().members()) port->region->host_status.raise_alarm();
+    const bool blind = records::ReferenceState{standing.alarm_owed} == records::ReferenceState::kUnreadable;
+    const auto raise = blind ? &records::HostStatus::warn_of_blindness : &records::HostStatus::raise_alarm;
+    for (const Port* port : server_.ports().members()) (port->region->host_status.*raise)();
     crew_.standing.alarm_raised(standing);
   }
   const bool fine = standing.fine() && watch_.settled();

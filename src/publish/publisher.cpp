@@ -144,7 +144,9 @@ void Publisher::lift_to_reference(Remains& remains, const Files& next) const {
 
 // That is a jump, but one that no reader has met. So it gets a marker.
 void Publisher::change_counter(Remains& remains, const Files& next) {
-  remains.view.markers.signal = files_->host_status().change_marker(remains.view.markers.signal);
+  const transport::UnplugGuard guard;
+  records::Signal& signal = remains.view.markers.signal;
+  if (files_->host_status().signal().present()) signal = files_->host_status().change_marker(signal);
   remains.view.counter = next.notes.shared.counter.now();
   remains.ceiling.word |= Cover::kHeld;
 }

@@ -37,6 +37,7 @@ struct Signal {
   static constexpr std::uint64_t kMarking = std::uint64_t{1} << 56;  // The marker's time is yet to come.
   static constexpr std::uint64_t kHeld = std::uint64_t{1} << 57;     // The alarm stands until it is cleared.
   static constexpr std::uint64_t kVoid = std::uint64_t{1} << 58;     // The host has given up this region.
+  static constexpr std::uint64_t kBlind = std::uint64_t{1} << 59;  // The last warning was for a failed read.
   // The top four bits are fixed, so that an absent device's zeros or ones are never a signal.
   static constexpr std::uint64_t kPattern = std::uint64_t{0xF} << 60;
   static constexpr std::uint64_t kFresh = std::uint64_t{0xA} << 60;
@@ -55,9 +56,9 @@ struct Signal {
   [[nodiscard]] constexpr Signal alarmed(std::uint64_t one = kOneAlarm) const {
     return {(word & ~kAlarms) | ((word + one) & kAlarms)};
   }
-  [[nodiscard]] constexpr bool has_only_warned_since(Signal earlier) const {
-    return alarms() != earlier.alarms() && (alarms() - earlier.alarms()) % kOneWarning == 0;
-  }
+  // The alarms that are no warnings.
+  [[nodiscard]] constexpr std::uint64_t findings() const { return alarms() % kOneWarning; }
+  [[nodiscard]] constexpr bool blind() const { return (word & kBlind) != 0; }
 
   friend bool operator==(const Signal&, const Signal&) = default;
 };
@@ -157,7 +158,10 @@ struct alignas(64) HostStatus {
   // The reference stepped, broke its steering limit or failed. Guests start again from fresh evidence.
   void raise_alarm() { alarm_with(0); }
 
-  // The same, and no guest has a bound until clear_alarm().
+  // The same where it could only not be read, and may have been right throughout.
+  void warn_of_blindness() { alarm_with(Signal::kBlind, Signal::kOneWarning); }
+
+  // An alarm, and no guest has a bound until clear_alarm().
   void hold_alarm() { alarm_with(Signal::kHeld); }
   // Likewise, but before anything has happened, as when the host is about to suspend.
   void hold_warning() { alarm_with(Signal::kHeld, Signal::kOneWarning); }
@@ -233,7 +237,7 @@ struct alignas(64) HostStatus {
       const Signal next = whole(word).alarmed(Signal{word}.held() ? Signal::kOneWarning : one);
       asm volatile("lock cmpxchg16b %1"
                    : "=@ccz"(raised), "+m"(signal_word), "+a"(word), "+d"(last)
-                   : "b"(next.word | flags), "c"(std::int64_t{0})
+                   : "b"((next.word & ~Signal::kBlind) | flags), "c"(std::int64_t{0})
                    : "memory");
       if (raised) break;
     }

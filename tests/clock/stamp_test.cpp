@@ -116,6 +116,7 @@ TEST(Retractions, AreNeverForgotten) {
 
 TEST_F(Stamps, OneTakenInDoubtStaysUnboundedWhenTheEvidenceFades) {
   const cotime_stamp early = stamp();
+  for (int round = 0; round < 2; ++round) publish(rig.counter());
   rig.host_status().host_time_ns = ns(rig.truth() + 1ms);
   const cotime_stamp unnoticed = stamp();
   EXPECT_TRUE(distrusted(now(clock)));
@@ -220,6 +221,22 @@ TEST_F(Stamps, ThatAnExchangeHasConfirmedOutlastPagesThatAreLostWithNoAgent) {
     EXPECT_EQ(converted(clock, confirmed).status, COTIME_SYNCED);
     EXPECT_TRUE(distrusted(converted(clock, refuted)));
     EXPECT_TRUE(distrusted(converted(clock, young)));
+  }
+}
+
+TEST_F(Stamps, LoseTheirBoundAtAnAlarmThoughTheAgentIsLateAndAMarkerComesFirst) {
+  publish(rig.counter());
+  const cotime_stamp confirmed = stamp();
+  publish(rig.counter());
+  publish(rig.counter());
+  const cotime_stamp young = stamp();
+  const std::vector<std::function<void()>> steps{
+      [&] { rig.host_status().raise_alarm(); }, [&] { rig.mark(); },
+      [&] { static_cast<void>(rig.writer->check()); }, [&] { rig.resync(); }};
+  for (const auto& step : steps) {
+    step();
+    EXPECT_TRUE(distrusted(converted(clock, young)));
+    EXPECT_EQ(converted(clock, confirmed).status, COTIME_SYNCED);
   }
 }
 
@@ -438,6 +455,14 @@ TEST_P(Questions, OfALostPageAreJudgedByItsOwnScale) {
   Inquest inquest;
   inquest.inherit(Inquest{}.bequest(terms_at(kYear, 5000s), kScale).value_or(Question{}), kScale + 1, {});
   EXPECT_EQ(inquest.hear({{}, next}).wrong.has_value(), GetParam() != 0ns);
+}
+
+TEST_P(Questions, OfAnUnreadableReferenceAreLeftToTheNextExchange) {
+  rig.host_status().warn_of_blindness();
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  EXPECT_FALSE(rig.writer->take_retracted());
+  exchange();
+  expect_verdict();
 }
 
 TEST_P(Questions, EndAtAMarker) {
