@@ -15,6 +15,13 @@ bool lacks_only_its_ceiling(const Files& files, const Terms& terms) {
          !files.handle.has_read_after(terms.generation);
 }
 
+bool was_settled_before(const Files& files, std::uint64_t generation) {
+  for (const Files* each = &files; each != nullptr; each = each->notes.earlier) {
+    if (each->notes.settled.upholds(generation)) return true;
+  }
+  return false;
+}
+
 // The agent will take the young stamps back when it sees the same, but it may be down.
 bool bodes_ill(const HandleState::Careful& read) {
   const Look& seen = read.seen;
@@ -101,11 +108,7 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
   convert_stamps(stamps, readings, [&](std::uint64_t generation) {
     if (generation >= sound_since && generation <= given.generation) return true;
     if (!record) record = platform::unless_unmendable(fetch, [] { return Record{}; });
-    if (record->upholds(generation)) return true;
-    for (const Files* each = &files(); each != nullptr; each = each->notes.earlier) {
-      if (each->notes.settled.upholds(generation)) return true;
-    }
-    return false;
+    return record->upholds(generation) || was_settled_before(files(), generation);
   });
 }
 
