@@ -252,8 +252,8 @@ class Clock {
   };
 
   // These throw std::system_error where the C calls fail.
-  [[nodiscard]] Utc to_utc(const Reading& reading) const { return one<Utc>(cotime_to_utc_many, reading); }
-  [[nodiscard]] Tai to_tai(const Reading& reading) const { return one<Tai>(cotime_to_tai_many, reading); }
+  [[nodiscard]] Utc to_utc(const Reading& reading) const { return translated<Utc>(cotime_to_utc, reading); }
+  [[nodiscard]] Tai to_tai(const Reading& reading) const { return translated<Tai>(cotime_to_tai, reading); }
   [[nodiscard]] Reading from_utc(Utc::time_point time) const {
     return one<Reading>(cotime_from_utc_many, time);
   }
@@ -331,6 +331,15 @@ class Clock {
   Result one(Call call, const Given& given) const {
     Result result{};
     check(many<1>(call, &given, 1, &result));
+    return result;
+  }
+
+  template <class Result, class Call>
+  Result translated(Call call, const Reading& reading) const {
+    cotime_reading value = plain(reading);
+    check(call(handle(), &value, &value));
+    Result result{};
+    store(value, result);
     return result;
   }
 
