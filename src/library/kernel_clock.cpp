@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "clock/tracker.h"
+
 namespace cotime::clock {
 
 KernelClock::KernelClock(clockid_t id) : id_(id) {
@@ -26,6 +28,7 @@ Nanos KernelClock::setting() const {
 }
 
 bool KernelClock::was_set() {
+  const Unobtrusive unobtrusive;
   std::uint64_t rings = 0;
   return alarm_ && (::read(alarm_->descriptor(), &rings, sizeof rings) >= 0 || errno != EAGAIN);
 }

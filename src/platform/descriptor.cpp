@@ -1,14 +1,20 @@
 #include "platform/descriptor.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include "base/errors.h"
 
 namespace cotime::platform {
 
+// A cancellation within a destructor would end the program.
 Descriptor::~Descriptor() {
-  if (number_ >= 0) ::close(number_);
+  if (number_ < 0) return;
+  int usual = 0;
+  ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &usual);
+  ::close(number_);
+  ::pthread_setcancelstate(usual, nullptr);
 }
 
 Descriptor Descriptor::open(const std::filesystem::path& path, int flags, mode_t mode) {

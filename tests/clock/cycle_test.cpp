@@ -298,6 +298,25 @@ TEST_F(Cycle, OutlivesAThreadThatIsCancelledWhileItHoldsOrWaits) {
   EXPECT_EQ(wait_for(10ms), Given(COTIME_ON_TIME, 10'023, 0));
 }
 
+TEST_F(Cycle, AThreadThatIsCancelledWhileAwakeMayUseABridgeAndCloseItsDescriptors) {
+  bool closed = false;
+  std::jthread([&] {
+    cotime_watch* watch = nullptr;
+    cotime_bridge* bridge = nullptr;
+    ::pthread_cancel(::pthread_self());
+    const bool used = cotime_cycle_fd(cycle.get()) >= 0 &&
+                      cotime_watch_open(clock.get(), 0, 1, &watch) == 0 &&
+                      cotime_bridge_open(clock.get(), CLOCK_REALTIME, 0, &bridge) == 0 &&
+                      cotime_from_kernel(bridge, nullptr, 0, nullptr) == 0;
+    cotime_watch_close(watch);
+    cotime_bridge_close(bridge);
+    cycle.reset();
+    ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+    closed = used;
+  }).join();
+  EXPECT_TRUE(closed);
+}
+
 TEST_F(Cycle, MayBeClosedBeforeItsHolderEnds) {
   start();
   rig.advance(10ms);
