@@ -31,10 +31,10 @@ constexpr double square(double value) { return value * value; }
 }  // namespace
 
 Asymmetry::Asymmetry(double value, double unused)
-    : value_(value), kept_(value + unused), faded_(unused), inherited_(value != 0 || unused != 0) {}
+    : value_(value), kept_(value + unused), faded_(unused), inherited_(true) {}
 
 void Asymmetry::remember(double stored) {
-  if (!kept_ || inherited_) return;
+  if (!kept_ || (inherited_ && *kept_ != 0)) return;
   kept_ = stored;
   faded_ = stored - value_;
 }
@@ -74,9 +74,8 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   const double level_before = std::exchange(level_, best.round_trip());
   if (blocks_++ == 0) {
     // So good an estimate comes from an earlier agent, and shows what that agent had learned. What it has
-    // said itself is better, since an own oscillator's clock may have stood off its estimate.
-    const bool said = inherited_ && (!measurement.by_line || std::abs(seen - value_) < least + doubt);
-    if (!said && std::abs(seen) > least + doubt) value_ = seen;
+    // said itself is better, even if that was zero, since a first round is cold.
+    if (!inherited_ && std::abs(seen) > least + doubt) value_ = seen;
     fading_ = std::clamp(kMostFading - std::abs(faded_), 0.0, std::abs(value_));
     cleanest_ = level_;
     last_at_ = measurement.at;
@@ -104,13 +103,16 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   // Even if all the excess over the cleanest round trip lies in one direction, the asymmetry is only half of
   // it.
   const double most = (level_ - cleanest_ + least) / 2;
+  const double before = value_;
   if (std::abs(seen) < most + doubt && believes(seen, measurement, least)) {
     value_ = seen;
     fading_ = 0;  // It is this agent's own now, and so follows the path back too.
   }
   value_ = std::clamp(value_, -most, most);
+  // Noise can hide what this block has measured, but says nothing against what earlier ones did.
+  const bool measured = value_ != before && !stored();
   fade(measurement.at);
-  if (std::abs(value_) < 2 * kFollowedShare * (stored() ? kLeastAsymmetry : least)) value_ = fading_ = 0;
+  if (std::abs(value_) < 2 * kFollowedShare * (measured ? least : kLeastAsymmetry)) value_ = fading_ = 0;
   question_kept(least);
 }
 

@@ -74,7 +74,7 @@ class Asymmetry {
   double value_;
   std::optional<double> kept_;  // The stored value, until the path is seen to change.
   double faded_ = 0;            // How much of it has gone out of use with no such evidence.
-  bool inherited_ = false;      // From an earlier agent that had a value.
+  bool inherited_ = false;      // An earlier agent has said what it used.
   double fading_ = 0;           // The part of a stored value that has yet to fade.
   double level_ = 0;            // The least round trip of the recent blocks.
   double first_level_ = 0;      // That, when it had just settled.

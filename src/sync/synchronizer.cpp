@@ -31,6 +31,11 @@ bool in_range(const ptp::Sample& sample) {
          within(sample.residence_to_host.count(), 1);
 }
 
+// A counter that is further off than was declared is only reported.
+bool is_possible(const Calibration& calibration, const Evidence& evidence) {
+  return std::abs(calibration.frequency_ppb) * kPpb <= evidence.assumptions().envelope().max_ppm * kPpm;
+}
+
 }  // namespace
 
 Synchronizer::Synchronizer(const Settings& settings)
@@ -64,9 +69,8 @@ void Synchronizer::resume(const ClockModel& model, const Evidence* kept, const M
 }
 
 void Synchronizer::take_over(const records::SyncReport& earlier) {
-  const bool possible =
-      std::abs(earlier.calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm;
-  if (!wants_calibration_ && possible) estimator_.take_over(earlier.calibration, earlier.unused_asymmetry_ns);
+  if (!wants_calibration_ && is_possible(earlier.calibration, evidence_))
+    estimator_.take_over(earlier.calibration, earlier.unused_asymmetry_ns);
 }
 
 void Synchronizer::recall(FailureRecord noted) {
@@ -81,7 +85,7 @@ void Synchronizer::recall(FailureRecord noted) {
 }
 
 void Synchronizer::adopt(const Calibration& calibration) {
-  if (wants_calibration_ && std::abs(calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm) {
+  if (wants_calibration_ && is_possible(calibration, evidence_)) {
     estimator_.adopt(calibration);
   } else {
     estimator_.remember(calibration);

@@ -92,6 +92,52 @@ TEST_P(StoredValues, RestartsKeepWhatWasLearned) {
   }
 }
 
+TEST_P(StoredValues, PausesKeepWhatWasLearned) {
+  for (int seed = 0; seed < 10; ++seed) {
+    boot(seed, 0);
+    rig.run(3);
+    delay(900);
+    rig.run(2);
+    ASSERT_NEAR(to_store().asymmetry_ns, 450, 100);
+    const auto usual = rig.world.to_host;
+    for (int pause = 0; pause < 30; ++pause) {
+      rig.freeze(0.1);
+      rig.world.to_host = [=](World& world, Path path) {
+        return usual(world, path) + world.exponential(3000);
+      };
+      rig.run(0.1);
+      rig.world.to_host = usual;
+      ASSERT_NEAR(to_store().asymmetry_ns, 450, 100) << "seed " << seed << ", pause " << pause;
+    }
+  }
+}
+
+TEST_P(StoredValues, AColdFirstRoundAfterARestartIsNoAsymmetry) {
+  boot(0, 0);
+  rig.run(5);
+  rig.restart_agent();
+  delay(600);
+  rig.run(1e-6);
+  delay(0);
+  rig.run(2);
+  EXPECT_EQ(in_use(), 0);
+  EXPECT_EQ(to_store().asymmetry_ns, 0);
+}
+
+TEST_P(StoredValues, AreUsedThoughTheCounterIsFurtherOffThanWasDeclared) {
+  Settings narrow;
+  narrow.envelope.max_ppm = 40;
+  rig = Rig(0, narrow);
+  delay(800);
+  rig.synchronizer().adopt({.frequency_ppb = 50'000, .asymmetry_ns = 400});
+  rig.run(2);
+  EXPECT_NEAR(in_use(), 400, 50);
+  rig.restart_agent();
+  rig.exchanges = 0;
+  rig.run(0.1);
+  EXPECT_NEAR(in_use(), 400, 50);
+}
+
 TEST_P(StoredValues, DelayThatComesAndGoesGivesNoFrequencyThatTheCounterNeverHad) {
   int checks = 0;
   for (int seed = 0; seed < 600; ++seed) {
