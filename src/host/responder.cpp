@@ -66,8 +66,10 @@ Responder::Responder(Crew& crew, std::size_t number, int priority,
     : crew_(crew),
       number_(number),
       port_tables_(std::move(port_table)),
-      server_(crew.reference, crew.standing, faults, crew.taken, number),
       watch_(crew.options, crew.reference, faults, crew.standing),
+      // Only a steered reference can step while this thread runs.
+      server_(crew.reference, crew.standing, faults, crew.taken, number,
+              crew.reference.steered() ? &watch_ : nullptr),
       priority_(priority),
       precedence_(crew.posts[number].precedence) {}
 
@@ -163,11 +165,19 @@ HostTime Responder::take_turn(HostTime now, const Wait& wait, const std::stop_to
   return std::min(attend(stop), now + kStandBy);
 }
 
-// A reference that cannot be read stands still, so the turn would never end.
+// Moves `now` on. False if the reference stands still or cannot be read, so that no span would ever end.
+bool Responder::work(HostTime& now) {
+  server_.work(now);
+  const HostTime before = std::exchange(now, crew_.reference.now());
+  if (now == before) house_kept_ = now - kHousePeriod;
+  return now != before;
+}
+
 void Responder::answer_call(HostTime now) {
   if (!keep_house()) return;
   expect(now, true);
-  for (; now >= HostTime{} && precedence_.goes_on(now); now = crew_.reference.now()) server_.work(now);
+  while (precedence_.goes_on(now) && work(now)) {
+  }
 }
 
 // From a wake-up to the next sleep. Gives the time to wake again.
@@ -254,11 +264,11 @@ void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
 // too.
 bool Responder::listen(Nanos at_least) {
   const HostTime began = crew_.reference.now();
-  for (HostTime now = began; !due(now, house_kept_, kHousePeriod); now = crew_.reference.now()) {
+  for (HostTime now = began; !due(now, house_kept_, kHousePeriod);) {
     if ((due(now, began, at_least) && has_finished(now)) || !precedence_.goes_on(now)) break;
     if (one_listens(number_, now) && !server_.holds_request()) return false;
     crew_.posts[number_].listened.store(now, std::memory_order_relaxed);
-    server_.work(now);
+    if (!work(now)) break;
   }
   return true;
 }

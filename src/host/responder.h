@@ -64,6 +64,7 @@ class Responder {
   [[nodiscard]] HostTime take_turn(HostTime now, const Wait& wait, const std::stop_token& stop);
   [[nodiscard]] Crew::Post* next_raised() const;
   [[nodiscard]] bool core_is_taken();
+  [[nodiscard]] bool work(HostTime& now);
   void answer_call(HostTime now);
   [[nodiscard]] HostTime attend(const std::stop_token& stop);
   void heed(HostTime now, const Wait& wait);
@@ -80,8 +81,8 @@ class Responder {
   std::size_t number_;
   Handoff<PortTable> port_tables_;
   const PortTable* port_table_ = nullptr;
-  Server server_;
   ReferenceWatch watch_;
+  Server server_;
   int priority_;
   Precedence& precedence_;
   HostTime started_ = crew_.reference.now();

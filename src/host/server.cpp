@@ -246,8 +246,9 @@ void Server::deliver_sync(const Parcel& parcel, Port& port) {
   if (streamed) stream_sync(port, snapshot.checksum, left);
 
   last_reply_ = left;
-  // Another responder may have raised an alarm, after which no guest may build a bound.
-  if (left < sync.timestamp || !standing_.load().fine()) return;
+  // No guest may build a bound after an alarm. Nor may it see a step first, and blame its own oscillator.
+  const ReferenceStanding::Word standing = watch_ != nullptr ? watch_->check() : standing_.load();
+  if (left < sync.timestamp || !standing.fine()) return;
   send({ptp::encode(ptp::follow_up_for(sync, left), parcel.packet.nonce), left, port.number, parcel.path});
 }
 

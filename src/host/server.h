@@ -18,10 +18,12 @@ namespace cotime::host {
 
 class Server {
  public:
+  // With a `watch`, each exchange ends with a check of the reference.
   Server(const Reference& reference, const ReferenceStanding& standing, platform::FaultPoints& faults,
-         RequestClaims& taken, std::size_t responder)
+         RequestClaims& taken, std::size_t responder, ReferenceWatch* watch = nullptr)
       : reference_(reference),
         standing_(standing),
+        watch_(watch),
         faults_(faults),
         responder_(responder),
         ring_(taken),
@@ -64,6 +66,7 @@ class Server {
 
   const Reference& reference_;
   const ReferenceStanding& standing_;
+  ReferenceWatch* watch_;
   platform::FaultPoints& faults_;
   std::size_t responder_;
   RingWatcher ring_;
