@@ -107,7 +107,8 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
 void Policy::heed_gap(Nanos gap, bool sampled) {
   const bool outlasted = synced_since_ || (last_sampled_ && gap <= sampled_margin_);
   if (!outlasted) lock_.interrupt();
-  if (sampled) jitter_ += (std::min(std::chrono::abs(gap - period_), kLate) - jitter_) / kJitterSmoothing;
+  if (sampled && last_sampled_)
+    jitter_ += (std::min(std::chrono::abs(gap - period_), kLate) - jitter_) / kJitterSmoothing;
   // A young proof has hardly any margin, but a gap only lengthens the span that it rests on.
   if (!outlasted && (!last_sampled_ || gap > kRideThrough + period_)) {
     acquisition_.restart();
@@ -118,7 +119,8 @@ void Policy::heed_gap(Nanos gap, bool sampled) {
     twice_overdue_ = std::max(std::min(overdue, most_overdue_), twice_overdue_ - gap / kGapMemory);
     most_overdue_ = std::max(overdue, most_overdue_ - gap / kGapMemory);
     lock_.waited(twice_overdue_);
-    if (overdue > 0ns || jitter_ > kBusyJitter) lock_.waited(gap);
+    // Even on an idle host, two stalls may meet in one round and cost it a period more.
+    if (overdue > kDefaultPeriod || jitter_ > kBusyJitter) lock_.waited(gap);
   }
 }
 

@@ -142,6 +142,20 @@ TEST(Entering, AGuestThatIsKeptWaitingRidesOutAnOutageThatBeginsInTheMiddleOfIts
   }
 }
 
+TEST(Entering, AnIdleHostIsNotTakenForABusyOneAfterABadStallOrManyMarkers) {
+  for (const bool stalls : {true, false}) {
+    Rig rig = on_a_wide_path(1);
+    rig.run(2);
+    for (int marker = 0; marker < (stalls ? 1 : 10); ++marker) {
+      rig.freeze(1);
+      rig.run(1e-6);
+    }
+    rig.run(0.01);
+    if (stalls) rig.world.advance(20ms);
+    EXPECT_LE(rig.run(1).synced_after.value_or(kUnbounded), 220ms) << stalls;
+  }
+}
+
 TEST(Entering, AHostThatWasBusyBeforeAPauseIsTakenToBeBusyAfterIt) {
   for (int seed = 0; seed < 20; ++seed) {
     Rig rig = on_a_wide_path(seed);
