@@ -8,6 +8,7 @@
 #include "base/kernel_clocks.h"
 #include "host/calibration_replica.h"
 #include "host/consent_watch.h"
+#include "host/crowd.h"
 #include "host/event_log.h"
 #include "host/head_start.h"
 #include "host/lookout.h"
@@ -49,9 +50,10 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
 }
 
 // Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
-void announce(const PortTable& port_table, records::HostInfo info, std::uint64_t admitted_after = 0) {
+void announce(const PortTable& port_table, records::HostInfo info, HostTime now,
+              std::uint64_t admitted_after = 0) {
   regions::restore_header<transport::RingRegion>(port_table.ring->as<transport::RingRegion>().header);
-  info.least_period = rounds::least_period(port_table.members.size());
+  info.least_period = rounds::least_period(crowd_of(port_table, now));
   for (const Member& member : port_table.admitted_after(admitted_after)) {
     info.guest_id = member.guest_id;
     info.port = member.port;
@@ -136,7 +138,7 @@ void run_daemon(const Options& options) {
   folder.note_reference(info.timescale, reference.code());
 
   // Time is served first: after a crash, the guests' bounds are growing.
-  announce(folder.port_table(), info);
+  announce(folder.port_table(), info, reference.now());
   Responders responders(options, head_start.granted(), reference, folder.port_table(), faults);
   head_start.end();
   keep_asking(SourceAddresses::of(options.time_source), responders.system_clock().source_answers());
@@ -169,7 +171,7 @@ void run_daemon(const Options& options) {
     // A tick visits every region, which a guest that comes or goes need not wait for, nor cause.
     if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !lookout.stirred()) {
       lookout.welcome(responders.port_table()->admitted_after(admissions));
-      announce(*responders.port_table(), info, admissions);
+      announce(*responders.port_table(), info, reference.now(), admissions);
       continue;
     }
     responders.supervise();
@@ -182,7 +184,7 @@ void run_daemon(const Options& options) {
     monitor::log_shortfalls();
     info.shortfalls = shortfall_bits();
     ++info.serial;
-    announce(*responders.port_table(), info);
+    announce(*responders.port_table(), info, reference.now());
     ++reference.news().looks;
     const std::uint64_t beats = responders.heartbeats();
     if (beats != heartbeats && !responders.one_has_hung()) platform::send_sign_of_life();
