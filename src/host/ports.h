@@ -22,30 +22,6 @@
 
 namespace cotime::host {
 
-// A cap on the messages taken from one guest by one path, so that a flood costs the others little.
-class RateLimit {
- public:
-  [[nodiscard]] bool spent(HostTime now) const { return used_ >= kMessages && current(now); }
-
-  void spend(HostTime now) {
-    if (!current(now)) *this = RateLimit{now};
-    ++used_;
-  }
-
-  RateLimit() = default;
-
- private:
-  // Over three times what a guest sends at the highest sync rate.
-  static constexpr int kMessages = 32;
-  static constexpr Nanos kSpan{1'000'000};
-
-  explicit RateLimit(HostTime since) : since_(since) {}
-  [[nodiscard]] bool current(HostTime now) const { return now >= since_ && now - since_ < kSpan; }
-
-  HostTime since_{};
-  int used_ = 0;
-};
-
 // Any guest can put another's name on the ring, but only the guest itself can book a round. So each booking
 // pays for the requests of one round, and all others share one RateLimit.
 class RoundCredit {
@@ -71,7 +47,6 @@ struct Port {
   std::uint16_t sync_id = 0;
   HostTime last_request{};
   std::uint64_t requests_in_burst = 0;  // On its lane.
-  PerPath<RateLimit> rate_limit;
   RoundCredit ring_credit;
   rounds::Appointment appointment;
 
@@ -137,7 +112,7 @@ class Ports {
       cursor_ = cursor_ + 1 < expected_.size() ? cursor_ + 1 : 0;
       Port& port = *expected_[cursor_];
       // The rate limit comes first: even a look at a flooded lane costs a cache miss.
-      if (!port.rate_limit.lane.spent(now) && port.lane_changed()) watch(port, now);
+      if (!port.taken->rate_limit.lane.spent(now) && port.lane_changed()) watch(port, now);
     }
   }
 
@@ -152,7 +127,8 @@ class Ports {
   // Stops watching the lanes whose burst is over, or that have reached their rate limit.
   void release_idle(HostTime now) {
     const auto idle = [now](const Port* port) {
-      return std::chrono::abs(now - port->last_request) > kBurstGap || port->rate_limit.lane.spent(now);
+      return std::chrono::abs(now - port->last_request) > kBurstGap ||
+             port->taken->rate_limit.lane.spent(now);
     };
     watched_.erase(std::ranges::remove_if(watched_, idle).begin(), watched_.end());
   }

@@ -9,7 +9,9 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/path.h"
 #include "base/time.h"
+#include "host/rate_limit.h"
 #include "transport/layout.h"
 
 namespace cotime::host {
@@ -22,10 +24,12 @@ struct RequestClaims {
     std::atomic<std::uint64_t> serial;  // Of the member that the rest is about.
     std::atomic<std::uint64_t> lane;    // The checksum of its last frame.
     std::atomic<HostTime> heard;        // When its last request came, by either path.
+    PerPath<RateLimit> rate_limit;
   };
 
   std::vector<Guest> guests{transport::kMaxGuests + 1};  // By port.
   std::atomic<const transport::RingRegion*> ring;
+  RateLimit unbooked_on_ring;
   alignas(64) std::array<std::atomic<std::uint64_t>, transport::RingRegion::kSlots> slots;  // Checksums.
 };
 

@@ -142,8 +142,8 @@ std::optional<Parcel> Server::admit(const EventSnapshot& snapshot, HostTime ente
   Port* const named = request ? ports_.find(request->source.port) : nullptr;
   Port* const sender = lane_owner != nullptr ? lane_owner : named;
 
-  const bool allowed = sender != nullptr && !sender->rate_limit[path].spent(now_);
-  if (allowed) sender->rate_limit[path].spend(now_);
+  const bool allowed = sender != nullptr && !sender->taken->rate_limit[path].spent(now_);
+  if (allowed) sender->taken->rate_limit[path].spend(now_);
   if (!allowed || named != sender || !event || !request || request->type != ptp::MessageType::kDelayReq ||
       request->source.clock != sender->guest_id || (path == Path::kRing && !pay_for_ring(*sender))) {
     ++counts_.rejected;

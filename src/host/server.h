@@ -27,7 +27,8 @@ class Server {
         faults_(faults),
         responder_(responder),
         ring_(taken),
-        ports_(taken) {}
+        ports_(taken),
+        unbooked_on_ring_(taken.unbooked_on_ring) {}
 
   void adopt(const PortTable& port_table);
 
@@ -71,7 +72,7 @@ class Server {
   std::size_t responder_;
   RingWatcher ring_;
   Ports ports_;
-  RateLimit unbooked_on_ring_;
+  RateLimit& unbooked_on_ring_;
   DaemonReport counts_;
   platform::Parcel released_;
   HostTime now_{};

@@ -305,6 +305,20 @@ TEST_F(Served, AFloodOfRequestsTakesNoRoomInTheQueue) {
   EXPECT_TRUE(exchange(Path::kRing));
 }
 
+TEST_F(Served, AFloodGetsNoMoreFromTwoRespondersThanFromOne) {
+  host::Server second(reference_, standing_, hooks_, *taken_, 1);
+  second.adopt(folder_->port_table());
+  const HostTime instant = reference_.now();
+  for (host::Server* responder : {server_.get(), &second}) {
+    for (int message = 0; message < 100; ++message) {
+      const ptp::Exchange request(association(), Path::kLane, 0, random_());
+      link_.region().lane.write(EventPacket::of(request.request()));
+      responder->work(instant);
+    }
+  }
+  EXPECT_EQ(server_->report().requests.lane + second.report().requests.lane, 32U);
+}
+
 TEST_F(Served, RequestsUnderManyNamesShareOneLimitUnlessTheyWereBooked) {
   for (int guest = 0; guest < 10; ++guest)
     regions::create_region<transport::GuestRegion>(regions::guest_path(regions_, std::to_string(guest)));
