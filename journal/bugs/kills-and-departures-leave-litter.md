@@ -19,4 +19,4 @@ Guests came 50 at a time under new names, saved their calibration, and left. One
 So most of the growth remains, and the gain is no larger than the noise at 350 names. The host keeps each name's calibration on purpose, since a VM may come back, and holds all of it in memory.
 A flush copies those records several times, which is the likely rest. That was not traced. Ending it means merging only the regions that have news, in the code that keeps calibration durable, which was not worth the risk for 25 MB after 10,000 names.
 
-**Test.** `CreateWhole.LeavesNothingInTheFolderForAKillToStrand`, in tests/platform/mapping_test.cpp.
+**Test.** `CreateWhole.LeavesNothingInTheFolderForAKillToStrand`, in tests/platform/mapping_test.cpp. `HostReplicaTest.GuestsThatHaveLeftTakeNoMemory` is expected to fail.

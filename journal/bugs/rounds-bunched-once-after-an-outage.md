@@ -29,4 +29,4 @@ Those times are exact to a few microseconds, so the judge now also sees guests t
 **What is left.** Guests that hurry at 512 Hz have four phases in a tick, and the judge takes one of them for their place. If they then slow down together, they seem to have moved and gathered.
 That, we think, is why 4 of 60 virtual hosts with both `--random-paths` and `--random-faults` are still accused, as the old judge would accuse them. Their rounds were not in step. We left it, since allowing all four phases would excuse most moves.
 
-**Tests.** `Herd.NorAreGuestsThatTheMachineNoLongerWakesLate` and `Herd.GuestsThatCloseUpFromAdjacentPlacesAreOne`, in tests/sim/judge/conduct_test.cpp, and the defect `falls_into_step` in tests/sim/planted.
+**Tests.** `Herd.NorAreGuestsThatTheMachineNoLongerWakesLate` and `Herd.GuestsThatCloseUpFromAdjacentPlacesAreOne`, in tests/sim/judge/conduct_test.cpp, and the defect `falls_into_step` in tests/sim/planted. `test_guests_that_stop_hurrying_together_are_no_herd` is expected to fail.

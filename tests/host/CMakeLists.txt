@@ -2,6 +2,7 @@ cotime_test(host cotime_guest cotime_host)
 
 cotime_test_module(steppable-tai steppable_tai.cpp)
 cotime_pytest(by_hand live)
+cotime_pytest(departed long PROCESSORS 2)
 cotime_pytest(failing_reference live)
 cotime_pytest(identity live)
 cotime_pytest(shared_cores live)

@@ -10,6 +10,7 @@ import subprocess
 import time
 
 import pytest
+from known_bug import known_bug, the_bug
 from prerequisites import require
 from rig import PREFIX, cotime, responders_of, wait_for
 from test_real_time_loops import CORES, await_return, on
@@ -50,18 +51,31 @@ def complaining_guest(plant):
         yield complain
 
 
-@pytest.mark.parametrize(("mode", "cores", "period_ns", "share"),
-                         [("windows", 4, 200_000, 0.8), ("poll", 2, 1_000_000, 0.6)])
-def test_marked_guests_are_back_within_3_s_beside_staggered_loops(plant, mode, cores, period_ns, share):
+def boot_beside_loops(plant, cores, period_ns, share, *flags):
     used = CORES[:cores]
-    plant.start_daemon("off", "--mode", mode, **tied_to(used))
+    plant.start_daemon("off", *flags, **tied_to(used))
     for number, core in enumerate(2 * used):
         plant.boot(f"guest{number}", "--rescue-priority", 0, **tied_to([core]))
     wait_for(lambda: raised(plant.daemon) == 0, 20, "normal priority")
     start_loops(plant, used, period_ns, share)
+
+
+@pytest.mark.parametrize(("mode", "cores", "period_ns", "share"),
+                         [("windows", 4, 200_000, 0.8), ("poll", 2, 1_000_000, 0.6)])
+def test_marked_guests_are_back_within_3_s_beside_staggered_loops(plant, mode, cores, period_ns, share):
+    boot_beside_loops(plant, cores, period_ns, share, "--mode", mode)
     for _ in range(3):
         cotime("mark", "--all", "--regions", plant.regions)
         await_return(plant)
+
+
+@known_bug("daemon-with-no-priority-misses-its-guests")
+def test_so_are_those_of_a_daemon_with_no_priority(plant):
+    boot_beside_loops(plant, 2, 1_000_000, 0.8, "--rescue-priority", 0)
+    for _ in range(8):
+        cotime("mark", "--all", "--regions", plant.regions)
+        with the_bug():
+            await_return(plant)
 
 
 def test_a_core_has_real_time_turns_for_one_responder_whatever_a_guest_says(plant):

@@ -1,11 +1,13 @@
 #include "store/host_replica.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <cmath>
 #include <vector>
 
 #include "store/samples.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::store {
@@ -56,6 +58,21 @@ TEST_F(HostReplicaTest, AllGuestsShareTheFlushes) {
       ASSERT_EQ(stored.at(i), sample(i, version));
     }
   }
+}
+
+TEST_F(HostReplicaTest, GuestsThatHaveLeftTakeNoMemory) {
+  constexpr std::uint64_t kAtOnce = 64;
+  const auto in_use_after = [&](std::uint64_t first, std::uint64_t end) {
+    for (; first < end; first += kAtOnce) {
+      for (std::uint64_t i = first; i < first + kAtOnce; ++i) offer(i, sample(i, 1));
+      replica.serve(std::span(tenants).subspan(first, kAtOnce), now += std::chrono::seconds{1});
+    }
+    return ::mallinfo2().uordblks + ::mallinfo2().hblkhd;
+  };
+  const std::size_t before = in_use_after(0, kGuests / 2);
+  if (before == 0) GTEST_SKIP() << "a sanitizer keeps the heap";
+  known_bug("kills-and-departures-leave-litter",
+            in_use_after(kGuests / 2, kGuests) < before + kGuests / 2 * sizeof(Record));
 }
 
 TEST_F(HostReplicaTest, AFailedFlushIsNotReceipted) {

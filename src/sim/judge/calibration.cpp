@@ -16,17 +16,30 @@ using Kind = CalibrationCall::Kind;
 // An agent saves a frequency that it has proved to 2 ppm, or has measured for a second.
 constexpr double kOwnFrequencyPpm = 10;
 
-// When that side's copy was damaged, or could not be read. The host keeps all guests' in one store.
-SpanSet harm_to(const Hearing& hearing, Disk::Side side) {
-  std::vector<Span> spans;
+// When one side's copy was damaged, and when it could not be read.
+struct Harm {
+  SpanSet damage;
+  SpanSet errors;
+
+  [[nodiscard]] bool came(const Span& since) const { return damage.touches(since) || errors.touches(since); }
+  // An error that has passed may have kept a copy from being made, but hides none for long.
+  [[nodiscard]] bool lasts(const Span& since, const Span& look) const {
+    return damage.touches(since) || errors.touches({look.at - kRecoveryLimit, look.until});
+  }
+};
+
+// The host keeps all guests' copies in one store.
+Harm harm_to(const Hearing& hearing, Disk::Side side) {
+  std::vector<Span> damage;
+  std::vector<Span> errors;
   for (const LandedFault& fault : hearing.all.faults) {
     const auto* disk = hearing.scenario.events.at(fault.event).as<Disk>();
     if (disk == nullptr || disk->side != side) continue;
     if (side == Disk::Side::kGuest && !strikes(fault, hearing.scenario, hearing.guest)) continue;
-    if (disk->damages()) spans.push_back({fault.span.at, fault.span.at});
-    if (disk->fault == Disk::Fault::kError) spans.push_back(fault.span);
+    if (disk->damages()) damage.push_back({fault.span.at, fault.span.at});
+    if (disk->fault == Disk::Fault::kError) errors.push_back(fault.span);
   }
-  return SpanSet(std::move(spans));
+  return {SpanSet(std::move(damage)), SpanSet(std::move(errors))};
 }
 
 // A record names no owner, so it is known by a frequency that this guest's counter has had.
@@ -40,8 +53,8 @@ bool is_own(const CalibrationCall& call, const Range& ppm) {
 void judge_calibration(const Hearing& hearing) {
   const std::vector<CalibrationCall>& calls = hearing.evidence().calibration;
   if (calls.empty()) return;
-  const SpanSet own_harm = harm_to(hearing, Disk::Side::kGuest);
-  const SpanSet host_harm = harm_to(hearing, Disk::Side::kHost);
+  const Harm own_harm = harm_to(hearing, Disk::Side::kGuest);
+  const Harm host_harm = harm_to(hearing, Disk::Side::kHost);
   const Range ppm = Oscillator::of_guest(hearing.scenario, hearing.guest).ppm_range();
   std::vector<CalibrationCall> saves;
   for (const CalibrationCall& call : calls) {
@@ -63,7 +76,8 @@ void judge_calibration(const Hearing& hearing) {
     // Only harm to both copies may lose a record. That holds for a start too: the agent has read both before
     // it answers or saves, and its first save has a higher version whatever it found.
     const Span since{saved->span.at, call.span.until};
-    if (own_harm.touches(since) && host_harm.touches(since)) continue;
+    const bool lasts = own_harm.lasts(since, call.span) || host_harm.lasts(since, call.span);
+    if (own_harm.came(since) && host_harm.came(since) && lasts) continue;
     hearing.breach(Promise::kCalibration, call.span.at,
                    call.version == saved->version
                        ? fmt::format("version {} came back with other values", saved->version)

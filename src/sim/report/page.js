@@ -200,7 +200,8 @@ function who({seed, guest}) {
 
 function writeVerdict() {
   const read = report.promises.never_backwards.checked > 0;
-  const passed = read ? 'Every promise held' : 'No reading was checked';
+  const held = report.worst.recoveries_not_judged.value ? 'A long wait could not be judged' : 'Every promise held';
+  const passed = read ? held : 'No reading was checked';
   byId('verdict').textContent = report.held ? passed : 'A promise or a check was broken';
   byId('verdict').className = report.held ? '' : 'broken';
   const dropouts = Object.values(report.dropouts_by_cause).reduce((sum, count) => sum + count, 0);

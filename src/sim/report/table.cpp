@@ -245,6 +245,8 @@ std::string last_word(const Json& report) {
   if (report["held"] != true) return "FAILED: a known bug broke a promise.";
   if (report["promises"]["never_backwards"]["checked"] == 0)
     return "No reading was checked, and nothing else failed.";
+  if (report["worst"]["recoveries_not_judged"]["value"] != 0)
+    return "A guest was outside SYNCED for over 3 s, and that could not be judged. Every other promise held.";
   return "Every promise held.";
 }
 

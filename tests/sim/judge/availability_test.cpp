@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/judge/trial.h"
+#include "support/known_bug.h"
 
 namespace cotime::sim {
 namespace {
@@ -60,6 +61,11 @@ TEST(Recovery, TheExchangesOverruleWhatTheScenarioLeadsOneToExpect) {
   const Verdict slow_machine = Trial().lapse({{0s, 20s}}).exchange({0s, 20s}, 1900ns).verdict();
   EXPECT_TRUE(slow_machine.held());
   EXPECT_EQ(slow_machine.guests[0].not_judged.size(), 1);
+}
+
+TEST(Recovery, SlowExchangesAloneExcuseNoWait) {
+  known_bug("unjudged-wait-passes-for-held",
+            !Trial().lapse({{0s, 20s}}).exchange({0s, 20s}, 1900ns).verdict().held());
 }
 
 TEST(Recovery, ABusyHostIsNoExcuse) {

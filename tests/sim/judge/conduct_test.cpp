@@ -159,6 +159,16 @@ TEST(Calibration, OnlyTheLossOfBothCopiesExcusesIt) {
   EXPECT_THAT(broken_by_look(afresh, wiped("guest") + wiped("host")), IsEmpty());
 }
 
+TEST(Calibration, ErrorsThatHavePassedExcuseNoLoss) {
+  const auto failing = [](const std::string& side, double at, double until) {
+    return event("disk", at, until, "fault = 'error'\nside = '" + side + "'");
+  };
+  const CalibrationCall nothing{Kind::kShown, {10s, 10s}, 0, {}};
+  EXPECT_THAT(broken_by_look(nothing, failing("guest", 4, 5) + failing("host", 5.5, 6.5)),
+              ElementsAre(Promise::kCalibration));
+  EXPECT_THAT(broken_by_look(nothing, failing("guest", 4, 11) + failing("host", 5, 11)), IsEmpty());
+}
+
 TEST(Firings, MustNotBeEarlyRepeatedOrMisreported) {
   const auto after_one = [](Firing firing) {
     Trial trial;

@@ -3,6 +3,7 @@
 
 #include "sim/judge/shared_maxima.h"
 #include "sim/judge/trial.h"
+#include "support/known_bug.h"
 
 namespace cotime::sim {
 namespace {
@@ -415,6 +416,14 @@ TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
 
 const std::string kOrphaning =
     event("file", 5, 5.001, "file = 'page'\nfault = 'deleted'") + event("kill", 4, 6, "process = 'agent'");
+
+TEST(Epochs, KeepOrderAcrossALostPageIfTheCeilingIsLeft) {
+  const auto falls = [](Nanos time, Observation& seen) {
+    seen.epoch = time < 6800ms ? 7 : 8;
+    if (time == 7s) seen.earlier_epochs_floor = seen.reading.time + 1ns;
+  };
+  known_bug("judge-excuses-any-loss-with-no-agent", !Trial(kOrphaning).read(falls).broken().empty());
+}
 
 TEST(Epochs, NoLossExcusesAHandleThatReadsBelowItsOwnLastReading) {
   const auto steps_back = [](Nanos time, Observation& seen) {

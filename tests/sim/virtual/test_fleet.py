@@ -71,6 +71,8 @@ event = [{kind = "delay", direction = "to_host", where = "hidden", ns = 4000, at
     assert report["dropouts_by_cause"]["no_clean_sample"] == 2
     assert report["worst"]["outside_synced_ns"]["value"] > 12e9  # Out within 3 s, and for good.
     assert report["worst"]["recoveries_not_judged"]["value"] == 1
+    printed = sim(written(tmp_path, text), "--virtual", "--seed", 1, "--out", tmp_path).stdout
+    assert "could not be judged" in printed and "Every promise held" not in printed
 
 
 def test_no_dropout_when_half_of_a_full_host_resumes_at_once(tmp_path):
@@ -229,9 +231,19 @@ event = [
 
 
 def promises_of_crowded_hosts(folder):
-    """Too few exchanges get through there for SYNCED in 3 s."""
     sim(written(folder, CROWDED), "--virtual", "--hosts", 200, "--seed", 1, "--out", folder)
-    return json.loads((folder / "report.json").read_text())["promises"]
+    report = json.loads((folder / "report.json").read_text())
+    promises = report["promises"]
+    assert {name for name, judged in promises.items() if not judged["held"]} <= {"recovery_3s"}
+    assert promises["synced_within_1us"]["checked"] and report["failures"] == []
+    return promises
+
+
+@known_bug("stalled-crowd-enters-late")
+def test_guests_that_seldom_meet_the_daemon_are_synced_within_3_s(tmp_path):
+    promises = promises_of_crowded_hosts(tmp_path)
+    with the_bug():
+        assert promises["recovery_3s"]["held"]
 
 
 def test_a_frequency_from_stalled_exchanges_makes_no_overshoot(tmp_path):
@@ -243,3 +255,20 @@ def test_a_frequency_from_stalled_exchanges_makes_no_overshoot(tmp_path):
 def test_a_clock_that_was_set_from_a_long_stall_only_slews(tmp_path):
     promises = promises_of_crowded_hosts(tmp_path)
     assert promises["slews_only"]["held"]
+
+
+@known_bug("lucky-guest-enters-too-soon")
+def test_lucky_exchanges_let_no_guest_in_that_then_drops_out(tmp_path):
+    scenario = written(tmp_path, "seconds = 25\nguests = 4\n")
+    report = run_virtual(scenario, tmp_path, "--random-paths", "--seed", 325239250)
+    with the_bug():
+        assert report["worst"]["avoidable_dropouts"]["value"] == 0
+
+
+@known_bug("rounds-bunched-once-after-an-outage")
+def test_guests_that_stop_hurrying_together_are_no_herd(tmp_path):
+    sim(written(tmp_path, "seconds = 120\nguests = 24\n"), "--virtual", "--random-paths", "--random-faults",
+        "--seed", 7039, "--out", tmp_path)
+    promises = json.loads((tmp_path / "report.json").read_text())["promises"]
+    with the_bug():
+        assert promises["no_herd"]["held"]
