@@ -19,3 +19,10 @@ Loops that work for under 200 µs are not seen as waits here. They need not be, 
 **Tests.** `RaisedResponder.LeavesNormalTasksMostOfAControllersGapOfAnyLength` and `TakesUnderAFifthFromNormalTasksThoughCallsCutItsRestShort`. The tester's load now gives no stop, and a longest wait of 0.12 ms.
 
 **Cost.** Beside controllers, the first 2 ms of a gap have shorter turns.
+
+**A wider check.** Three cores each had a controller at 85%, a busy normal task and two guests, which were marked. Each load ran once, for 5 s, on a busy VM. No controller waited for over 2.3 ms.
+
+| the slowest guest was SYNCED after, s | 100 Hz | 250 Hz | 1 kHz | 4 kHz | 8 kHz |
+|---|---|---|---|---|---|
+| honest guests | 0.49 | 0.47 | 0.46 | 1.87 | 1.07 |
+| and one that floods | 0.65 | 0.46 | 0.24 | 1.86 | 0.92 |
