@@ -78,11 +78,12 @@ struct Ledger {
   // See pace.h.
   alignas(64) std::atomic<std::int64_t> offset;
   alignas(64) Lead lead;
-  std::atomic<std::int64_t>
-      lead_due;                     // On the program's clock: the next tick that such a loop will wait for.
-  std::atomic<bool> lead_unproven;  // A timer has stepped the clock, and no leader has come round since.
-  std::atomic<double> drift;        // The share by which the kernel's clock is faster than the schedule's.
-  std::atomic<bool> trusted;        // At the command's last look.
+  // These two are on the program's clock: a leader's next tick, and when its steps so far are paid off.
+  std::atomic<std::int64_t> lead_due;
+  std::atomic<std::int64_t> paid_off;
+  std::atomic<std::int64_t> stepped_for;  // The grid of the last loop that stepped it.
+  std::atomic<double> drift;  // The share by which the kernel's clock is faster than the schedule's.
+  std::atomic<bool> trusted;  // At the command's last look.
 
   // For each moved clock, the latest that any process has read.
   alignas(64) std::array<std::atomic<std::int64_t>, 3> latest;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "run/program_clock.h"
 #include "run/session.h"
@@ -12,20 +13,22 @@
 namespace cotime::run {
 
 void Loop::start(std::int64_t period, std::int64_t origin) {
-  if (forks_ == forks()) pace().resign(due_);
+  resign();
   Loop next = period == period_ ? *this : Loop{};
   next.period_ = period;
   next.origin_ = origin;
-  next.locked_ = next.has_stepped_ = false;
+  next.locked_ = next.has_stepped_ = next.has_made_room_ = false;
   *this = next;
 }
 
 void Loop::stop(std::int64_t lost) {
-  if (number_ != 0 && forks_ == forks()) {
-    pace().resign(due_);
-    tally().late += lost;
-  }
+  resign();
+  if (number_ != 0 && forks_ == forks()) tally().late += lost;
   fired_ = 0;
+}
+
+void Loop::resign() const {
+  if (forks_ == forks() && company_ == 0) pace().resign(due_);
 }
 
 Tally& Loop::tally() const {
@@ -48,28 +51,30 @@ void Loop::enrol() {
 }
 
 // By how much it may step the clock as it takes the lead. Empty if it is to leave the lead alone.
-std::optional<std::int64_t> Loop::step_to_lead(Lead lead, const Fix& fix, std::int64_t shift,
-                                               bool repeated) const {
+std::optional<std::int64_t> Loop::step_to_lead(Lead lead, const Fix& fix, std::int64_t shift) const {
   const Pace run = pace();
-  const std::int64_t grid = run.grid(period_);
-  const std::int64_t step = modulo(origin_ - ledger()->schedule.phase - shift, grid);
-  const std::int64_t overdue = fix.now.time_ns + shift - run.lead_due();
+  const std::int64_t now = fix.now.time_ns + shift;
+  const std::int64_t overdue = now - run.lead_due();
   const bool outranks = run.outranks(period_, lead);
-  if (locked_) {
-    if (plea_ == Plea::kDue && step % period_ < std::max(run.grid(lead.period), kHarmlessStep))
-      return step % period_;
-    if (outranks && has_stepped_) return step;  // Another took it for ended, or had to have room.
-    return outranks || (lead.period != period_ && overdue > grid) ? std::optional(0) : std::nullopt;
+  std::int64_t step = modulo(origin_ - ledger()->schedule.phase - shift, run.grid(period_));
+  bool steps = true;
+  if (!locked_) {
+    // A leader that is overdue has ended, or else has lost more already than the step will cost it.
+    steps = outranks || overdue >= step;
+  } else if (wants_room_) {
+    // A little in each period, so that a faster loop fires no burst.
+    step = std::min(step % period_, std::max(run.grid(lead.period), kHarmlessStep));
+  } else {
+    // A slower one took it for ended, or had to have room.
+    steps = outranks && has_stepped_ && lead.period > period_;
   }
-  // A leader that is overdue has ended, or else has lost more already than the step will cost it.
-  if (!outranks && overdue < step) return std::nullopt;
-  // A timer that is set anew after each expiry would step the clock every time.
-  if (!repeated && ledger()->lead_unproven.exchange(true) && !outranks) return std::nullopt;
-  return step;
+  if (steps && run.afford(period_, step, now)) return step;
+  const bool inherits = lead.period != period_ && overdue > run.grid(period_);
+  return outranks || inherits ? std::optional(0) : std::nullopt;
 }
 
 // Only a trusted clock locks a loop, or steps the program's.
-void Loop::follow(const Fix& fix, bool repeated) {
+void Loop::follow(const Fix& fix) {
   const Pace run = pace();
   Lead lead{};
   for (bool settled = false; !settled;) {
@@ -77,24 +82,21 @@ void Loop::follow(const Fix& fix, bool repeated) {
     shift_ = fix.trusted || locked_ ? run.follow(fix, lead, fix.trusted) : std::nullopt;
     if (!fix.trusted) break;
     const std::int64_t shift = shift_.value_or(run.rough_shift(fix));
-    const auto step = step_to_lead(lead, fix, shift, repeated);
+    const auto step = step_to_lead(lead, fix, shift);
     if (!step) break;
     const Lead own{period_, shift + *step};
     settled = run.take_lead(fix, lead, own);
     has_stepped_ = has_stepped_ || (settled && !locked_);
+    due_ = run.lead_due();
     lead = own;
     shift_ = own.shift;
   }
   leads_ = lead.period == period_;
   if (!locked_) delay_ = 0;  // One that has been locked keeps its pace.
-  if (shift_)
-    delay_ = modulo(ledger()->schedule.phase + *shift_ - origin_, std::min(period_, run.grid(period_)));
-  if (!fix.trusted || !shift_) return;
-  if (plea_ == Plea::kDue) plea_ = Plea::kSpent, crowding_ = 0;
-  if (repeated && leads_ && ledger()->lead_unproven) ledger()->lead_unproven = false;
-  // With nobody to follow, it waits until it may lead.
-  locked_ = locked_ || repeated || delay_ == 0 || fix.now.time_ns + *shift_ <= run.lead_due();
-  if (!locked_) shift_.reset(), delay_ = 0, leads_ = false;
+  if (!shift_) return;
+  delay_ = modulo(ledger()->schedule.phase + *shift_ - origin_, std::min(period_, run.grid(period_)));
+  locked_ = true;
+  if (std::exchange(wants_room_, false) && delay_ == 0) has_made_room_ = true, crowding_ = 0;
 }
 
 Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
@@ -103,8 +105,14 @@ Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
   return {.fix = fix, .time = time, .left = left, .on_tick = shift_ && delay() == delay_};
 }
 
+// Its number tells its own entry from that of another loop on the same ticks. Those may come in either order.
 void Loop::keep_lead(std::int64_t time) {
-  if (leads_) pace().set_lead_due(due_ = std::max(time, program_now(CLOCK_MONOTONIC)) + period_);
+  constexpr int kTicksRemembered = 8;
+  if (!leads_) return;
+  const auto own_mark = static_cast<std::int64_t>(number_ % ledger()->tallies.size());
+  const std::int64_t due = std::max(time, program_now(CLOCK_MONOTONIC)) + period_ + own_mark;
+  if (due != due_) company_ = std::max(company_ - 1, 0);
+  if (pace().set_lead_due(due) != std::exchange(due_, due)) company_ = kTicksRemembered;
 }
 
 bool Loop::pass_to(std::int64_t time) {
@@ -124,8 +132,8 @@ void Loop::note_return(std::int64_t now, bool regular) {
   crowding_ = std::clamp(crowding_ + (crowded ? kWeight : -1), 0, kTooMuch);
   if (crowding_ == 0) let_go_ = false;
   if (crowding_ < kTooMuch) return;
-  let_go_ = plea_ == Plea::kSpent;
-  if (!let_go_) plea_ = Plea::kDue;
+  let_go_ = true;
+  wants_room_ = !has_made_room_;
 }
 
 void Loop::count_off_schedule() const {

@@ -30,8 +30,11 @@ class Loop {
   // Gives it a line in the report, and its process the signal of lost trust. Call it before what follows.
   void enrol();
 
-  // Puts it on the schedule, if the clock is good enough. Until its period has `repeated`, it may be no loop.
-  void follow(const Fix& fix, bool repeated = true);
+  // Puts it on the schedule, if the clock is good enough.
+  void follow(const Fix& fix);
+
+  // When it last fired, or 0.
+  [[nodiscard]] std::int64_t fired() const { return fired_; }
 
   // From its deadlines to their ticks.
   [[nodiscard]] std::int64_t delay() const { return let_go_ ? 0 : delay_; }
@@ -53,10 +56,8 @@ class Loop {
   [[nodiscard]] Tally& tally() const;
 
  private:
-  [[nodiscard]] std::optional<std::int64_t> step_to_lead(Lead lead, const Fix& fix, std::int64_t shift,
-                                                         bool repeated) const;
-
-  enum class Plea : std::uint8_t { kUnused, kDue, kSpent };
+  [[nodiscard]] std::optional<std::int64_t> step_to_lead(Lead lead, const Fix& fix, std::int64_t shift) const;
+  void resign() const;
 
   std::int64_t period_ = 0;
   std::int64_t origin_ = 0;
@@ -64,6 +65,7 @@ class Loop {
   unsigned forks_ = 0;        // A forked child's copy is another loop.
   std::int64_t fired_ = 0;    // The time of the last tick that is in the tally, or 0.
   std::int64_t due_ = 0;      // What it last gave the ledger, as a leader.
+  int company_ = 0;           // Over 0 if another loop has lately done so too.
 
   bool locked_ = false;                // It has been on the schedule since its start.
   bool has_stepped_ = false;           // The clock, as it locked.
@@ -71,10 +73,11 @@ class Loop {
   std::optional<std::int64_t> shift_;  // See Pace::follow().
   std::int64_t delay_ = 0;
 
-  // Its delay and its work together may be over a period, which a program takes for an overrun. It may then
-  // step the clock once. If that does not help, it fires at its deadlines until there is room again.
+  // Its delay and its work together may be over a period, which a program takes for an overrun. It then fires
+  // at its deadlines until there is room again. Once in its life, it steps the clock to make that room.
   int crowding_ = 0;
-  Plea plea_ = Plea::kUnused;
+  bool wants_room_ = false;
+  bool has_made_room_ = false;
   bool let_go_ = false;
 };
 

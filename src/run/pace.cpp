@@ -60,10 +60,11 @@ Fix ScheduleClock::fix(const Ledger& ledger, std::int64_t (*kernel_now)()) const
   return best;
 }
 
-// A fraction may be one of several sleeps in a period, so the same one must fall on the tick in every guest.
+// A half may be one of two sleeps in a period, so the same one must fall on the tick in every guest. For a
+// smaller fraction that would take a burst of firings.
 std::int64_t Pace::grid(std::int64_t period) const {
   const std::int64_t asked = ledger_.schedule.period;
-  if (period < asked) return asked / period <= kMostSleepsInPeriod ? asked : period;
+  if (period < asked) return asked == 2 * period ? asked : period;
   return period <= kLongestUnaskedStep ? period : asked;
 }
 
@@ -84,6 +85,19 @@ Lead Pace::lead() const {
 void Pace::resign(std::int64_t due) const {
   due -= ahead_;
   ledger_.lead_due.compare_exchange_strong(due, 0);
+}
+
+// Two periods at once, and then as much as Linux lets a clock drift.
+bool Pace::afford(std::int64_t period, std::int64_t step, std::int64_t now) const {
+  constexpr std::int64_t kTimeForEach = 2000;
+  if (step == 0) return true;
+  now -= ahead_;
+  const std::int64_t owed =
+      grid(period) < ledger_.stepped_for ? 0 : std::max<std::int64_t>(ledger_.paid_off - now, 0);
+  if (owed / kTimeForEach + step > 2 * grid(period)) return false;
+  ledger_.paid_off = now + owed + step * kTimeForEach;
+  ledger_.stepped_for = grid(period);
+  return true;
 }
 
 // The clock steps forward to the next shift that is in step. But one that was in step is as likely to have

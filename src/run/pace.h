@@ -13,7 +13,6 @@ namespace cotime::run {
 
 // Any loop meets a delay of this length from the scheduler now and then.
 constexpr std::int64_t kHarmlessStep = 1'000'000;
-constexpr int kMostSleepsInPeriod = 8;
 
 [[nodiscard]] constexpr std::int64_t modulo(std::int64_t time, std::int64_t period) {
   return (time % period + period) % period;
@@ -57,9 +56,16 @@ class Pace {
 
   [[nodiscard]] Lead lead() const;
   [[nodiscard]] std::int64_t lead_due() const { return ledger_.lead_due + ahead_; }
-  void set_lead_due(std::int64_t time) const { ledger_.lead_due = time - ahead_; }
+  // Returns what it was.
+  [[nodiscard]] std::int64_t set_lead_due(std::int64_t time) const {
+    return ledger_.lead_due.exchange(time - ahead_) + ahead_;
+  }
   // Undoes that, unless another loop has set a time since.
   void resign(std::int64_t due) const;
+
+  // Loops that begin again and again must not make the clock fast. If the step is within their means, this
+  // books it.
+  [[nodiscard]] bool afford(std::int64_t period, std::int64_t step, std::int64_t now) const;
 
   // By how much the program's clock is ahead of the schedule's timescale, give or take the fix's error.
   [[nodiscard]] std::int64_t rough_shift(const Fix& fix) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/kernel_clocks.h"
 #include "run/replaced.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr std::int64_t kSecond = 1'000'000'000;
 constexpr std::array kMovedClocks{CLOCK_MONOTONIC, CLOCK_MONOTONIC_COARSE, CLOCK_BOOTTIME};
 static_assert(kMovedClocks.size() == std::tuple_size_v<decltype(Ledger::latest)>);
+
+constinit thread_local bool asked = false;
 
 std::size_t place_of(clockid_t clock) {
   return std::ranges::find(kMovedClocks, clock) - kMovedClocks.begin();
@@ -54,6 +57,8 @@ std::int64_t program_now(clockid_t clock) {
   return no_earlier_than_read(clock, kernel + program_offset());
 }
 
+bool has_read_clock() { return std::exchange(asked, false); }
+
 std::int64_t program_offset() { return ledger()->offset; }
 
 timespec for_kernel(std::int64_t deadline, std::int64_t offset) {
@@ -75,6 +80,7 @@ int sleep_until(clockid_t clock, const timespec* deadline) {
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 COTIME_REPLACES int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (!cotime::run::is_moved(clock)) return COTIME_NEXT(clock_gettime)(clock, time);
+  cotime::run::asked = true;
   *time = cotime::to_timespec(cotime::Nanos{cotime::run::program_now(clock)});
   return 0;
 }

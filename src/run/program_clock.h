@@ -23,6 +23,9 @@ namespace cotime::run {
 // For a clock that is moved. It stands rather than go back.
 [[nodiscard]] std::int64_t program_now(clockid_t clock);
 
+// Whether this thread has asked for the time since the last call.
+[[nodiscard]] bool has_read_clock();
+
 // Of the program's clocks from the kernel's.
 [[nodiscard]] std::int64_t program_offset();
 

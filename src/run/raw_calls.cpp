@@ -82,8 +82,7 @@ class RawCall {
   }
 
   [[nodiscard]] long read_moved_clock() const {
-    if (is_moved(number(0))) *pointer<timespec>(1) = to_timespec(Nanos{program_now(number(0))});
-    return 0;
+    return is_moved(number(0)) ? ::clock_gettime(number(0), pointer<timespec>(1)) : 0;
   }
 
   [[nodiscard]] long set_timer() const {

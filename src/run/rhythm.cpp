@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace cotime::run {
 namespace {
@@ -17,6 +18,7 @@ bool Rhythm::note(std::int64_t deadline) {
   deadlines_[0] = deadline;
   known_ = std::min(known_ + 1, deadlines_.size());
   equal_steps_ = known_ > 2 && step(0) == step(1) ? equal_steps_ + 1 : 1;
+  equal_beats_ = repeats_after(last_period_) ? equal_beats_ + 1 : 0;
   return true;
 }
 
@@ -35,27 +37,34 @@ std::optional<Rhythm::Beat> Rhythm::shortest_beat() const {
   return std::nullopt;
 }
 
+std::optional<Rhythm::Beat> Rhythm::slowing(const Schedule& schedule, Beat present, std::int64_t now) {
+  const std::int64_t deadline = deadlines_[0];
+  const bool in_rounds = present.period < schedule.period && repeats_after(schedule.period);
+  if (step(0) == present.period) {
+    if (!in_rounds) skips_by_choice_ = 0;
+    return std::nullopt;
+  }
+  // A loop that overruns skips only the deadlines that have passed. One that has slowed down skips more.
+  const bool by_choice = now < deadline - present.period;
+  skips_by_choice_ = by_choice && (equal_steps_ > 1 || in_rounds) ? skips_by_choice_ + 1 : 0;
+  if (skips_by_choice_ < kHabit) return std::nullopt;
+  if (schedule.fits(steady_step())) return Beat{step(0), deadline};
+  return in_rounds ? std::optional(Beat{schedule.period, deadline}) : std::nullopt;
+}
+
 std::optional<Rhythm::Beat> Rhythm::change(const Schedule& schedule, Beat present, std::int64_t now) {
   const std::int64_t deadline = deadlines_[0];
   const bool continues = present.period != 0 && (deadline - present.origin) % present.period == 0;
-  if (continues && step(0) % present.period == 0) {
-    const bool in_rounds = present.period < schedule.period && repeats_after(schedule.period);
-    if (step(0) == present.period) {
-      if (!in_rounds) skips_by_choice_ = 0;
-      return std::nullopt;
-    }
-    // A loop that overruns skips only the deadlines that have passed. One that has slowed down skips more.
-    const bool by_choice = now < deadline - present.period;
-    skips_by_choice_ = by_choice && (equal_steps_ > 1 || in_rounds) ? skips_by_choice_ + 1 : 0;
-    if (skips_by_choice_ < kHabit) return std::nullopt;
-    if (schedule.fits(steady_step())) return Beat{step(0), deadline};
-    return in_rounds ? std::optional(Beat{schedule.period, deadline}) : std::nullopt;
-  }
+  if (continues && step(0) % present.period == 0) return slowing(schedule, present, now);
   const bool one_of_several = repeats_after(present.period) && step(0) < present.period / equal_steps_;
   const std::optional<Beat> beat = one_of_several ? std::nullopt : shortest_beat();
   if (!beat || !schedule.fits(beat->period)) return std::nullopt;
-  // Unequal steps of whole periods are those of a loop that skips.
-  return equal_steps_ > 1 || step(0) % schedule.period != 0 ? beat : std::nullopt;
+  if (equal_steps_ > 1) return beat;
+  if (std::exchange(last_period_, beat->period) != beat->period) equal_beats_ = 0;
+  // A loop that skips at random has unequal steps too, but they are whole periods or do not go on repeating.
+  const bool has_several = beat->period >= schedule.period && step(0) % schedule.period != 0;
+  const bool is_new = present.period != 0 && beat->period != present.period;
+  return has_several && (!is_new || equal_beats_ >= kHabit) ? beat : std::nullopt;
 }
 
 }  // namespace cotime::run

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "run/pace.h"
+#include "run/ledger.h"
 
 namespace cotime::run {
 
@@ -30,12 +30,17 @@ class Rhythm {
   [[nodiscard]] std::int64_t steady_step() const;
 
  private:
+  static constexpr std::size_t kMostSleepsInPeriod = 8;
+
   [[nodiscard]] std::int64_t step(std::size_t age) const { return deadlines_[age] - deadlines_[age + 1]; }
   [[nodiscard]] std::optional<Beat> shortest_beat() const;
+  [[nodiscard]] std::optional<Beat> slowing(const Schedule& schedule, Beat present, std::int64_t now);
 
   std::array<std::int64_t, kMostSleepsInPeriod + 2> deadlines_{};  // The last comes first.
   std::size_t known_ = 0;
   std::int64_t equal_steps_ = 0;
+  std::int64_t last_period_ = 0;  // Of the last beat with unequal steps,
+  std::int64_t equal_beats_ = 0;  // and how many deadlines have kept to it since.
   std::int64_t skips_by_choice_ = 0;
 };
 

@@ -24,6 +24,7 @@ constinit struct {
   std::atomic<std::int64_t> boottime_ahead;
   std::atomic<bool> started;
   std::atomic<unsigned> forks;
+  std::atomic<unsigned> forks_either_way;
   std::atomic<std::int64_t> next_opening = kNever;  // On the kernel's clock.
   ScheduleClock opened;
   std::atomic<const ScheduleClock*> clock = &kClosed;
@@ -76,11 +77,12 @@ void say(const char* state, const char* cause) {
     return;
   }
   prepare_notice(std::getenv(kLedgerVariable));
-  ::pthread_atfork(nullptr, nullptr, [] {
-    const clock::Unobtrusive unobtrusive;
-    ++session.forks;
-    note_namespace(*ledger());
-  });
+  ::pthread_atfork([] { ++session.forks_either_way; }, nullptr,
+                   [] {
+                     const clock::Unobtrusive unobtrusive;
+                     ++session.forks;
+                     note_namespace(*ledger());
+                   });
   if (const int failure = open_clock())
     say("runs off the schedule until it can open the clock", cotime_strerror(failure));
   session.started = true;
@@ -111,5 +113,7 @@ Fix take_fix() {
 }
 
 unsigned forks() { return session.forks; }
+
+unsigned forks_either_way() { return session.forks_either_way; }
 
 }  // namespace cotime::run

@@ -23,5 +23,7 @@ namespace cotime::run {
 
 // Rises in a forked child.
 [[nodiscard]] unsigned forks();
+// And in its parent.
+[[nodiscard]] unsigned forks_either_way();
 
 }  // namespace cotime::run

@@ -23,15 +23,25 @@ class Sleeper {
     if (rhythm_.note(deadline)) learn(now);
     // The other sleeps of each period are as exact, but only one is the tick.
     const bool is_tick = loop_.continues_at(deadline);
-    if (is_tick || rhythm_.repeats_after(loop_.period())) return wait(deadline, is_tick);
+    if (is_tick) last_tick_ = deadline;
+    if (is_tick || counts_from_tick(deadline)) return wait(deadline, is_tick);
     loop_.count_off_schedule();
     const timespec due = to_timespec(Nanos{deadline});
     return sleep_until(CLOCK_MONOTONIC, &due);
   }
 
  private:
+  // Such a sleep needs the tick's delay too. One that counts from a reading of the clock has had it.
+  bool counts_from_tick(std::int64_t deadline) {
+    const bool within = deadline > last_tick_ && deadline < last_tick_ + loop_.period();
+    const bool repeats = rhythm_.repeats_after(loop_.period());
+    has_several_ = has_several_ || repeats || (within && deadline < loop_.fired());
+    return repeats || (within && (has_several_ || !from_reading_));
+  }
+
   void learn(std::int64_t now) {
     const Schedule& schedule = ledger()->schedule;
+    from_reading_ = has_read_clock();
     loop_.note_return(now, rhythm_.repeats_after(loop_.period()));
     if (const auto beat = rhythm_.change(schedule, {loop_.period(), loop_.origin()}, now))
       loop_.start(beat->period, beat->origin);
@@ -63,6 +73,9 @@ class Sleeper {
 
   Rhythm rhythm_;
   Loop loop_;
+  std::int64_t last_tick_ = 0;  // Its deadline.
+  bool has_several_ = false;
+  bool from_reading_ = false;  // The thread read the clock before it named its last deadline.
 };
 
 constinit thread_local Sleeper sleeper;

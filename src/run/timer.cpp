@@ -32,6 +32,11 @@ alignas(4096) constinit std::array<std::atomic<pid_t>, 4096 / sizeof(pid_t)> hol
 
 bool blocks(int file) { return (::fcntl(file, F_GETFL) & O_NONBLOCK) == 0; }
 
+bool is_ready(int file) {
+  pollfd expired{file, POLLIN, 0};
+  return ::poll(&expired, 1, 0) == 1;
+}
+
 }  // namespace
 
 // Makes a change here and in the kernel one step, as the kernel's own lock does. It is never held through a
@@ -149,9 +154,12 @@ void Timer::replace(std::int64_t first, std::int64_t period, itimerspec& old) {
   next_ = first;
   rings_at_ = 0;
   repeated_ = false;
+  set_before_ = forks_either_way();
   suspended_ = time_suspended();
   ++settings_;
 }
+
+bool Timer::is_shared() const { return set_before_ != forks_either_way(); }
 
 void Timer::forget(int file) {
   const Lock lock(*this);
@@ -202,15 +210,26 @@ void Timer::ring_at(int file, std::int64_t kernel_time) {
 
 // The program may set the timer through a duplicate of its descriptor, or in another process. With the same
 // period, that shows only in the phase of the kernel's expiries. True if this has taken up such a setting.
-bool Timer::adopt_others_setting(int file) {
+//
+// Another process may also read it. That one sets nearly the same bells, and the kernel's `rings` leave out
+// its expiries.
+bool Timer::adopt_others_setting(int file, std::uint64_t rings) {
   if (rings_at_ == 0) return false;
   itimerspec setting{};
   const std::int64_t before = kernel_now();
   COTIME_NEXT(timerfd_gettime)(file, &setting);
   const std::int64_t width = kernel_now() - before;
   const std::int64_t next = before + plain_time(&setting.it_value).value_or(0);
-  const bool ours = modulo(next + width - bell_.earliest, period_) <= width + bell_.width;
-  if (ours || next == before || time_suspended() - suspended_ > kHarmlessStep) return false;
+  if (next == before || time_suspended() - suspended_ > kHarmlessStep) return false;
+  const std::int64_t leeway = is_shared() ? std::min(kLead, period_ / 8) : 0;
+  const std::int64_t since_bell = next + width + leeway - bell_.earliest;
+  const std::int64_t doubt = width + bell_.width + 2 * leeway;
+  if (modulo(since_bell, period_) <= doubt) {
+    const std::int64_t others = since_bell / period_ - static_cast<std::int64_t>(rings);
+    if (is_shared() && others > 0 && doubt < period_ && !is_ready(file))
+      next_ += others * period_, loop_.stop(0);
+    return false;
+  }
   setting = {};
   replace(next + width + program_offset(), period_, setting);
   return true;
@@ -229,7 +248,7 @@ void Timer::ring_again(int file, bool in_stages) {
   const Fix fix = take_fix();
   const Lock lock(*this);
   if (!repeated_ || !is_set_in_kernel(file)) return;
-  loop_.follow(fix, false);
+  loop_.follow(fix);
   ring_for_next(file, fix, in_stages);
 }
 
@@ -240,8 +259,7 @@ bool Timer::is_cancelled(int file) const {
   if (COTIME_NEXT(timerfd_gettime)(file, &setting) != 0) return false;
   if (next_ == INT64_MAX) return true;
   if (plain_time(&setting.it_interval) != 0) return program_now(CLOCK_MONOTONIC) + kLongestWait < next_;
-  pollfd expired{file, POLLIN, 0};
-  return plain_time(&setting.it_value) != 0 || ::poll(&expired, 1, 0) == 1;
+  return plain_time(&setting.it_value) != 0 || is_ready(file);
 }
 
 // Under the lock, after the kernel has counted `rings`. It sets the next bell now, so that no system call
@@ -249,7 +267,7 @@ bool Timer::is_cancelled(int file) const {
 Timer::Due Timer::take(int file, std::uint64_t rings, const Fix& fix, bool in_stages) {
   const std::int64_t period = period_;
   const std::int64_t to_deadline = next_ - program_now(CLOCK_MONOTONIC);
-  loop_.follow(fix, repeated_ && to_deadline <= kLongestWait);
+  loop_.follow(fix);
   Aim aim = loop_.aim_at(next_, fix);
   const std::int64_t since_fix = kernel_now() - fix.kernel;
   if (aim.left - since_fix > kLongestWait) {
@@ -293,7 +311,7 @@ Timer::Answer Timer::answer(int file, std::uint64_t& count, std::uint64_t bell, 
       period_ = rings_at_ = 0;
       return cancelled ? Answer::kNotYet : Answer::kGiven;
     }
-    if (adopt_others_setting(file)) return Answer::kGiven;
+    if (adopt_others_setting(file, count)) return Answer::kGiven;
     loop_.enrol();
     due = take(file, count, fix, in_stages);
   }

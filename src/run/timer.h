@@ -41,7 +41,8 @@ class Timer {
   void replace(std::int64_t first, std::int64_t period, itimerspec& old);
   bool show(itimerspec& setting) const;
   void ring_at(int file, std::int64_t kernel_time);
-  [[nodiscard]] bool adopt_others_setting(int file);
+  [[nodiscard]] bool adopt_others_setting(int file, std::uint64_t rings);
+  [[nodiscard]] bool is_shared() const;
   void ring_for_next(int file, const Fix& fix, bool in_stages);
   void ring_again(int file, bool in_stages);
   [[nodiscard]] Due take(int file, std::uint64_t rings, const Fix& fix, bool in_stages);
@@ -60,7 +61,8 @@ class Timer {
     std::int64_t width;
   } bell_{};  // When the kernel has really put it.
   std::int64_t suspended_ = 0;
-  bool repeated_ = false;  // An expiry of this setting has been read.
+  bool repeated_ = false;    // An expiry of this setting has been read.
+  unsigned set_before_ = 0;  // So many forks.
   Loop loop_;
 };
 

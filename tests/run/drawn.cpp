@@ -19,8 +19,7 @@ namespace {
 constexpr std::array<Nanos, 5> kPeriods{1ms, 2ms, 4ms, 6ms, 10ms};
 
 std::atomic<bool> ending;
-auto& starts = *static_cast<std::atomic<int>*>(
-    ::mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+auto& starts = *static_cast<std::atomic<int>*>(shared_memory());
 thread_local int own_timer = -1;
 
 class Actor {
@@ -76,7 +75,7 @@ class Actor {
     }
     if (own_timer >= 0) stop_timer(period);
     ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld %d\n", ::gettid(), period.count(), (deadline - third) / period,
-              (deadline - start) / period, in_phase);
+              (now() - start) / period, in_phase);
   }
 
   static Nanos sleep(Nanos last, Nanos period, bool skips) {

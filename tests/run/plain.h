@@ -33,9 +33,12 @@ inline void require(bool holds, const char* otherwise) {
 // The plant's reference, which is never moved.
 inline Nanos truth() { return cotime::read_clock(CLOCK_MONOTONIC_RAW); }
 
-// Of all threads and forked children.
-inline auto& latest = *static_cast<std::atomic<Nanos>*>(
-    ::mmap(nullptr, sizeof(Nanos), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+// A word of zeros that forked children share.
+inline void* shared_memory() {
+  return ::mmap(nullptr, sizeof(Nanos), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+}
+
+inline auto& latest = *static_cast<std::atomic<Nanos>*>(shared_memory());
 
 inline Nanos now() {
   Nanos seen = latest;

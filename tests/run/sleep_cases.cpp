@@ -126,17 +126,57 @@ void several_sleeps() {
   require((deadline - lead() + 50us) % 4ms < 100us, "the period does not begin on a tick");
 }
 
-// Two loops of one period. The second's tick is 16 ms after its deadline, and it skips if it is behind.
+// The second loop's tick is 16 ms after its deadline, and it skips if it is behind.
 void crowded() {
-  loop_beside(time_with_phase(20ms, 1ms), 20ms);
+  const Nanos others = 1ms * std::stol(arguments[0]);
+  loop_beside(time_with_phase(others, 500us), others);
   Nanos deadline = time_with_phase(20ms, 4ms);
   loop(deadline, 20ms, 3);
-  for (int unbroken = 0; unbroken < 10;) {
+  for (int unbroken = 0; unbroken < 10 || (truth() + 2us) % 20ms > 200us;) {
     std::this_thread::sleep_for(6ms);
     const std::int64_t skipped = (now() - deadline) / 20ms;
     unbroken = skipped == 0 ? unbroken + 1 : 0;
     sleep_to(deadline += (skipped + 1) * 20ms);
   }
+}
+
+// Its tick is 6 ms after its deadline.
+void pulses() {
+  loop_beside(now(), 1ms);
+  Nanos deadline = time_with_phase(10ms, 4ms);
+  loop(deadline, 10ms, 3);
+  for (Nanos width = 2ms; width < 9ms; width += 700us) {
+    sleep_to(deadline += 10ms);
+    sleep_to(deadline + width);
+    const Nanos tick = (deadline - lead() - 100us) / 10ms * 10ms + 10ms;
+    require(truth() > tick + width - 1100us, "a pulse was cut short");
+  }
+}
+
+void begins_again_beside_its_like() {
+  Nanos deadline = time_with_phase(100ms, 1ms);
+  std::thread([deadline]() mutable { loop(deadline, 100ms, INT32_MAX); }).detach();
+  loop(deadline, 100ms, 4);
+  const Nanos before = lead();
+  const int timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  for (int round = 0; round < 3; ++round) {
+    set_timer(timer, time_with_phase(100ms, 90ms), 100ms, TFD_TIMER_ABSTIME);
+    expiries(timer);
+  }
+  require(lead() - before < 10ms, "a steady loop lost its lead");
+}
+
+void fraction() {
+  const Nanos before = lead();
+  Nanos deadline = time_with_phase(80ms, 55ms);
+  loop(deadline, 10ms, 3);
+  require(lead() - before < 10ms, "the clock stepped by over a period");
+}
+
+void skips_at_random() {
+  Nanos deadline = now() - 1s;
+  loop(deadline, 100us, 3);
+  for (const int steps : {2, 3, 2, 3, 1, 3, 2, 5, 3, 2, 4, 1, 4}) sleep_to(deadline += steps * 50us);
 }
 
 void cancelled() {
@@ -176,6 +216,10 @@ int main(int argc, char** argv) {
                    {"overruns", overruns},
                    {"several_sleeps", several_sleeps},
                    {"crowded", crowded},
+                   {"pulses", pulses},
+                   {"begins_again_beside_its_like", begins_again_beside_its_like},
+                   {"fraction", fraction},
+                   {"skips_at_random", skips_at_random},
                    {"cancelled", cancelled},
                    {"loads", loads},
                    {"executes", executes}},

@@ -26,17 +26,23 @@ def start_locked(plant, *words):
     return process
 
 
-@pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "stages", "executes", "little_to_spare",
-                                  "fast_after_slow", "crowded", "cancelled"])
+@pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "begins_again_beside_its_like", "stages",
+                                  "executes", "little_to_spare", "fast_after_slow", "crowded 20", "crowded 1",
+                                  "pulses", "cancelled"])
 def test_loops_that_sleep(press, case):
-    assert report_of(press, SLEEPS, case)["loops"]
+    assert report_of(press, SLEEPS, *case.split())["loops"]
 
 
-@pytest.mark.parametrize("case", ["set_after_each_expiry", "read_by_many_threads", "forked_within_a_read",
-                                  "handler_within_a_read", "stopped_within_a_read", "put_off_within_a_read",
-                                  "put_off_through_a_duplicate", "slow"])
+@pytest.mark.parametrize("case", ["set_again_and_again", "read_by_many_threads", "read_by_two_processes",
+                                  "forked_within_a_read", "handler_within_a_read", "stopped_within_a_read",
+                                  "put_off_within_a_read", "put_off_through_a_duplicate", "slow"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
+
+
+@pytest.mark.parametrize("case, period", [("fraction", "80ms"), ("skips_at_random", "1ms")])
+def test_a_small_fraction_of_the_period_is_one_loop_with_ticks_of_its_own(press, case, period):
+    assert len(report_of(press, SLEEPS, case, period=period)["loops"]) == 1
 
 
 @pytest.mark.parametrize("case", ["stalls", "overruns"])

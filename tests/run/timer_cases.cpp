@@ -33,14 +33,28 @@ void start_timer() {
   require(is_ready(), "no expiry");
 }
 
-void set_after_each_expiry() {
+void set_again_and_again() {
   start_timer();
   const Nanos before = lead();
-  for (int round = 0; round < 20; ++round) {
-    set_timer(timer, time_with_phase(kPeriod, kPeriod / 2) - now() + kPeriod, kPeriod);
-    require(is_ready() && expiries(timer) > 0, "no expiry");
+  for (int round = 0; round < 16; ++round) {
+    set_timer(timer, next_expiry = time_with_phase(kPeriod, kPeriod / 2) + kPeriod, kPeriod,
+              TFD_TIMER_ABSTIME);
+    take_expiries(1 + round % 2);
   }
-  require(lead() - before < 2 * kPeriod, "the clock runs fast");
+  require(lead() - before < 2 * kPeriod + 2ms, "the clock runs fast");
+}
+
+// Each process has every other expiry. Either may be held up between the kernel's answer and its next
+// setting.
+void read_by_two_processes() {
+  start_timer();
+  take_expiries(1);
+  auto& told = *static_cast<std::atomic<std::int64_t>*>(shared_memory());
+  for (int round = 0; round < 20; ++round) {
+    in_child([&] { told += is_ready() ? expiries(timer) : 0; });
+    told += is_ready() ? expiries(timer) : 0;
+  }
+  require(told <= (now() - next_expiry) / kPeriod + 4, "expiries were counted twice");
 }
 
 // A thread that serves another timer too takes turns with threads that serve none.
@@ -126,7 +140,8 @@ void blocked_until_signalled() {
 
 int main(int /*argc*/, char** argv) {
   using namespace plain;
-  return run_case(argv, {{"set_after_each_expiry", set_after_each_expiry},
+  return run_case(argv, {{"set_again_and_again", set_again_and_again},
+                         {"read_by_two_processes", read_by_two_processes},
                          {"read_by_many_threads", read_by_many_threads},
                          {"forked_within_a_read", forked_within_a_read},
                          {"handler_within_a_read", handler_within_a_read},
