@@ -2,6 +2,7 @@
 
 #include <ctime>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include <cstdlib>
@@ -70,6 +71,22 @@ std::vector<OpenFile> files_open_in(pid_t process) {
   return files;
 }
 
+std::string facts_after_name(const fs::path& folder) {
+  std::string line;
+  std::getline(std::ifstream(folder / "stat"), line);
+  const auto end = line.rfind(") ");
+  return end == std::string::npos ? "" : line.substr(end + 2);
+}
+
+std::string name_of_container() {
+  constexpr int kUpToTheStart = 20;
+  std::istringstream facts(facts_after_name(proc_folder(1)));
+  std::string start;
+  for (int field = 0; field < kUpToTheStart; ++field) facts >> start;
+  std::error_code hidden;
+  return fs::read_symlink("/proc/self/ns/pid", hidden).string() + start;
+}
+
 std::string activity_of(pid_t process, std::string_view program) {
   std::string name;
   std::getline(std::ifstream(proc_folder(process) / "comm"), name);
@@ -81,9 +98,7 @@ std::string activity_of(pid_t process, std::string_view program) {
   for (int look = 0; look < kLooks; ++look) {
     std::string states;
     for (const auto& thread : entries_of(proc_folder(process) / "task")) {
-      std::string line;
-      std::getline(std::ifstream(thread / "stat"), line);
-      if (const auto end = line.rfind(") "); end != std::string::npos) states += line[end + 2];
+      states += facts_after_name(thread).substr(0, 1);
     }
     if (states.find_first_of("Tt") != std::string::npos) return "stopped";
     if (states.find('R') == std::string::npos) return "idle";

@@ -20,6 +20,12 @@ constexpr const char* kDetachedProcess = "cotime-disk";
 [[nodiscard]] std::map<uid_t, std::vector<pid_t>> processes_by_real_user();
 [[nodiscard]] std::filesystem::path proc_folder(pid_t process);
 
+// Of the `stat` in a process's or a thread's folder, from its state on. Empty if that cannot be read.
+[[nodiscard]] std::string facts_after_name(const std::filesystem::path& folder);
+
+// Names this process's PID namespace. A later one may get the same number, but not the same start.
+[[nodiscard]] std::string name_of_container();
+
 struct OpenFile {
   std::filesystem::path link;  // It opens the file, even one that has been deleted.
   std::filesystem::path name;  // Judge by this first, since examining a file on a dead network mount hangs.

@@ -14,6 +14,7 @@
 #include "platform/counter_file.h"
 #include "platform/held_folder.h"
 #include "platform/owner_lock.h"
+#include "platform/procfs.h"
 #include "publish/read_only.h"
 #include "transport/identity.h"
 #include "transport/unplug_guard.h"
@@ -115,6 +116,7 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
               .counter_file = file_number(facts_of(sources_.counter)),
               .counter = text_of(sources_.counter)},
       boot_(name_of_boot(header_.boot, path_, sources_.counter)),
+      container_(transport::identity_of(platform::name_of_container())),
       boots_(sources_.state, sources_.name) {
   if (!sources_.vmclock.empty()) {
     const platform::Mapping vmclock(sources_.vmclock, Access::kRead, sizeof(records::VmclockPage));
@@ -218,6 +220,10 @@ std::optional<bool> PageOwner::recalls_a_time(const Files& files) const {
   if (files.claim().boot == boot_) return true;
   const std::optional<bool> listed = boots_.lists(boot_);
   return !listed.has_value() && sources_.in_vm && is_unclaimed_since_boot(files) ? false : listed;
+}
+
+bool PageOwner::had_applications(const Files& files) const {
+  return files.claim().boot == boot_ && (sources_.in_vm || files.claim().container == container_);
 }
 
 void PageOwner::open_markers() {
@@ -329,6 +335,7 @@ void PageOwner::claim(const Files& files, bool is_set) {
   keep(claim.page, files.notes.header.claim);
   if (took_over_) keep(claim.took_over, files.notes.header.region_file);
   if (!is_set) return;
+  keep(claim.container, container_);
   keep(claim.boot, boot_);
   boots_.keep(boot_);
 }

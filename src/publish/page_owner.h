@@ -80,6 +80,10 @@ class PageOwner {
   // folder could, and is silent.
   [[nodiscard]] std::optional<bool> recalls_a_time(const Files& files) const;
 
+  // Whether the region shows that applications which had a clock here may still run. A new container has
+  // none.
+  [[nodiscard]] bool had_applications(const Files& files) const;
+
   // A blank page and ceiling, for the same counter as the last that were found or made.
   [[nodiscard]] MappedFiles draft();
   // They take the place of the last, once they have an entry.
@@ -115,7 +119,8 @@ class PageOwner {
   Sources sources_;
   platform::Descriptor lock_;
   PageHeader header_;
-  std::uint64_t boot_;   // Names this boot of this guest.
+  std::uint64_t boot_;  // Names this boot of this guest.
+  std::uint64_t container_;
   DiskNote boots_;       // Those in which the clock was set.
   struct stat named_{};  // The last page of this agent's that had the path.
   bool took_over_ = false;

@@ -73,10 +73,7 @@ void Publisher::replace(PageOwner::Found& found) {
   const std::optional<bool> recalled = owner_.recalls_a_time(*next);
   had_time_ = traced || recalled.value_or(true);
   has_lost_its_notes_ = traced && recalled == false;
-  // Nothing tells a process that has lost its whole folder from a new container, which has no old handles.
-  const Sources& sources = owner_.sources();
-  if (!is_watched && had_time_ &&
-      (sources.follows_an_agent || (sources.in_vm && next->claim().boot == boot())))
+  if (!is_watched && had_time_ && (owner_.sources().follows_an_agent || owner_.had_applications(*next)))
     old_pages_.watch({});
   // Only the handles are left of the clock that a consent was given for.
   if (!reach && owner_.token() != 0 && recalled.value_or(true))
@@ -294,13 +291,14 @@ Disruption Publisher::check() {
   return has_looked_ ? std::exchange(unreported_, Disruption::kNone) : Disruption::kNone;
 }
 
-void Publisher::publish(ClockModel model) {
+bool Publisher::publish(ClockModel model) {
   const std::unique_lock staying(mending_, std::try_to_lock);
   // A model that was made before the last new files is of the old ones' epoch.
-  if (!staying || !caught_up_ || stranded_) return;
+  if (!staying || !caught_up_ || stranded_) return false;
   // Nobody can tell any more what the lost files' readers have seen in the timescale's own epoch.
   if (had_time_ && note_.epoch == 0) model.epoch = drawn_epoch(model.epoch, files_->notes.header.claim);
-  writer_->publish(model, model.bound.initial == kUnbounded ? RawTime::max() : vouch_for_region());
+  const bool taken =
+      writer_->publish(model, model.bound.initial == kUnbounded ? RawTime::max() : vouch_for_region());
   const Entry& entry = writer_->entry();
   if (epoch_of(entry) != note_.epoch && note_.epoch != 0) {
     note_ = {.consent{.heard = note_.consent.heard}, .token = note_.token};
@@ -308,6 +306,7 @@ void Publisher::publish(ClockModel model) {
     calls_for_mending_ = true;  // The page may be waiting for its name.
   }
   catch_up();
+  return taken;
 }
 
 }  // namespace cotime::clock

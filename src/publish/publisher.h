@@ -32,7 +32,7 @@ class Publisher {
   [[nodiscard]] Disruption check();
   [[nodiscard]] const ClockModel& current() const { return current_; }
   [[nodiscard]] RawTime next_switch() const { return next_switch_; }
-  void publish(ClockModel model);
+  bool publish(ClockModel model);
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
   [[nodiscard]] std::uint32_t disruptions() const { return disruptions_; }
   [[nodiscard]] const platform::Counter& counter() const { return counter_; }

@@ -17,6 +17,7 @@ struct Claim {
   std::atomic<std::uint64_t> boot;     // Names the boot of the guest in which a page here was last set.
   // This file's own number, if the agent ended the page of the region before it. A copy has another.
   std::atomic<std::uint64_t> took_over;
+  std::atomic<std::uint64_t> container;  // Names that of the agent which wrote `boot`. Release 0.6.0 left 0.
 };
 
 constexpr std::size_t kClaimOffset = 64;

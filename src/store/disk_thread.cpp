@@ -10,9 +10,6 @@
 namespace cotime::store {
 namespace {
 
-using Steady = std::chrono::steady_clock;
-
-constexpr std::chrono::seconds kHung{5};
 constexpr std::chrono::seconds kLastWait{1};  // Time is still served meanwhile.
 
 }  // namespace
@@ -20,12 +17,12 @@ constexpr std::chrono::seconds kLastWait{1};  // Time is still served meanwhile.
 bool Disk::visit(const std::function<void()>& work) {
   std::unique_lock lock{mutex_};
   if (ending_) return false;
-  busy_since_ = Steady::now();
+  busy_.emplace().begin();
   lock.unlock();
   for (StateMount& mount : mounts_) mount.restart_if_lost();
   work();
   lock.lock();
-  busy_since_.reset();
+  busy_.reset();
   return !abandoned_;
 }
 
@@ -52,7 +49,7 @@ DiskThread::~DiskThread() {
   if (!ended_.valid() || platform::is_ready(ended_, kLastWait)) return;
   lock.lock();
   disk_->abandoned_ = true;
-  if (disk_->busy_since_) return;
+  if (disk_->busy_) return;
   lock.unlock();
   ended_.wait();  // It is still using the owner, and will not go to the disk again.
 }
@@ -64,7 +61,7 @@ void DiskThread::interrupt() {
 
 void DiskThread::note_if_hung() {
   const std::scoped_lock lock{disk_->mutex_};
-  if (!disk_->busy_since_ || Steady::now() < *disk_->busy_since_ + kHung) return;
+  if (!disk_->busy_ || !disk_->busy_->has_hung()) return;
   note_shortfall(Shortfall::kCalibration, ETIMEDOUT);
   disk_->interrupted_ = true;
 }

@@ -12,6 +12,7 @@
 #include <optional>
 #include <vector>
 
+#include "platform/disk_wait.h"
 #include "store/state_mount.h"
 
 namespace cotime::store {
@@ -31,7 +32,7 @@ class Disk {
   std::vector<StateMount> mounts_;  // The thread's alone, since they hold its descriptors.
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::optional<std::chrono::steady_clock::time_point> busy_since_;
+  std::optional<platform::DiskWait> busy_;
   bool interrupted_ = false;
   bool ending_ = false;
   bool abandoned_ = false;

@@ -150,7 +150,7 @@ class Rig {
     ClockModel model{line, line, kBound, Status::kSynced, epoch};
     model.by_consent = time <= held_time(writer->current(), line.anchor) ? 1 : 0;
     const bool bends = writer->current().ceiling != Status::kUnsynced && model.by_consent == 0;
-    bends ? publish(model) : writer->publish(model);
+    bends ? publish(model) : static_cast<void>(writer->publish(model));
     if (writer->take_call_for_mending()) mend();
   }
 

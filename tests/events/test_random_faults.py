@@ -128,6 +128,7 @@ class Faults:
             self.host.kill(application)
         self.host.kill(self.host.agents["press"])
         off = time.time_ns()
+        self.counter.count_a_boot()
         for file in self.host.folder.glob("press.clock*"):
             file.unlink()
         for file in self.host.folder.glob("press/press.*"):  # The agent's notes of this boot.

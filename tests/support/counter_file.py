@@ -5,6 +5,7 @@ import struct
 
 TICK_SCALE_IN_PAGE = 64
 OFFSET_IN_FILE = 32
+BOOTS_IN_FILE = 40
 
 
 class CounterFile:
@@ -16,6 +17,12 @@ class CounterFile:
         self.flags = ["--counter", path, "--pauses-are-marked"]
 
     def jump(self, nanoseconds):
+        self.add(OFFSET_IN_FILE, nanoseconds)
+
+    def count_a_boot(self):
+        self.add(BOOTS_IN_FILE, 1)
+
+    def add(self, place, amount):
         with self.path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
             with memoryview(mapped).cast("q") as words:
-                words[OFFSET_IN_FILE // 8] += nanoseconds
+                words[place // 8] += amount
