@@ -68,6 +68,14 @@ std::optional<Nanos> end_of(const Incident& incident) {
   return clamped(Int128{incident.began_utc.count()} + incident.length->count());
 }
 
+// If the system clock stepped in it, it lies both after its start and before its end.
+bool speaks_of(const Period& asked, const Incident& incident, const Period& own) {
+  if (asked.overlaps({widened(own.since), own.until})) return true;
+  return incident.length && incident.ended_by &&
+         asked.overlaps(
+             {clamped(Int128{incident.ended_by->count()} - incident.length->count()), *incident.ended_by});
+}
+
 // Whether one that is asked about follows a gap. What is missing may only lie further back than was read.
 bool lists_a_gap(std::span<const Incident> incidents, const Question& question) {
   if (!question.names_a_period()) incidents = incidents.last(std::min(incidents.size(), question.last));
@@ -123,7 +131,7 @@ GuestHistory history_of(const std::string& guest, const fs::path& log, const fs:
     add_claims(history.claims, incident, period.until);
     if (incident.missed > 0)
       history.claims.push_back({{period.since, incident.began_utc}, Claim::Rank::kLost, "lines_lost"});
-    if (question.last > 0 && question.period.overlaps({widened(period.since), period.until})) {
+    if (question.last > 0 && speaks_of(question.period, incident, period)) {
       const bool needs_a_region = !is_absence(incident.cause) && incident.cause != kRegionDeleted;
       history.events.emplace_back(describe(incident))
           .update({{"guest", guest},

@@ -17,7 +17,7 @@ class LineReader final : public json::json_sax_t {
   [[nodiscard]] std::optional<Incident> take() {
     if (!boot_ || !number_ || !began_ || !has_length_ || incident_.cause.empty()) return std::nullopt;
     incident_.key = {*boot_, incident_.cause != kWrongCause, *number_, incident_.key.repeat};
-    incident_.began_utc = std::min(*began_, logged_.value_or(Nanos::max()));
+    incident_.began_utc = incident_.ended_by ? *began_ : std::min(*began_, logged_.value_or(Nanos::max()));
     incident_.logged_utc = logged_.value_or(Nanos{});
     return std::move(incident_);
   }

@@ -50,7 +50,8 @@ struct Incident {
   std::optional<Nanos> length;  // Empty until its end has been seen.
   std::uint64_t missed = 0;     // Incidents of its kind just before it, which are not in the log.
   Nanos logged_utc{};
-  std::optional<Nanos> ended_by;  // If nobody saw its end: when the guest was SYNCED again.
+  // When it was SYNCED again, if nobody saw its end, or if the system clock may have stepped meanwhile.
+  std::optional<Nanos> ended_by;
 
   [[nodiscard]] bool is_open() const { return !length && !ended_by; }
 };

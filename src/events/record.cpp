@@ -97,7 +97,9 @@ std::optional<Sighting::Account> account_of(const records::GuestReport& report, 
 // Adds what one account says beyond the record's end.
 class Extension {
  public:
-  Extension(std::vector<Stretch>& stretches, const Sighting::Account& account, Nanos offset, bool has_passes)
+  // `waiting_since` is a kLook's first, or else this look. A first account reaches back from there.
+  Extension(std::vector<Stretch>& stretches, const Sighting::Account& account, Nanos offset, bool has_passes,
+            const Stretch& waiting_since)
       : stretches_(stretches),
         account_(account),
         last_(newest()),
@@ -105,9 +107,9 @@ class Extension {
         has_passes_(has_passes),
         goes_on_(last_.counts.run == account.counts.run ||
                  (clock::names_timescale(last_.counts.run, account.counts.run) && is_recent())),
-        earliest_(std::min(offset, goes_on_ ? last_.offset : offset) - kDatingError),
-        latest_(std::max(offset, goes_on_ ? last_.offset : offset) + kDatingError),
-        reached_(goes_on_ ? last_.reached : account.now - kFirstReach) {}
+        earliest_(std::min(offset, (goes_on_ ? last_ : waiting_since).offset) - kDatingError),
+        latest_(std::max(offset, (goes_on_ ? last_ : waiting_since).offset) + kDatingError),
+        reached_(goes_on_ ? last_.reached : waiting_since.reached - kFirstReach) {}
 
   void add_all() {
     if (latest_ - earliest_ > kLeastStep) return add_step();
@@ -165,7 +167,14 @@ class Extension {
     reached_ = account_.now;
     const HostTime since = last_.reached + last_.offset;
     const HostTime until = account_.now + (has_passes_ ? std::min(last_.offset, offset_) : last_.offset);
-    add(kDoubted, Reason::kClockStepped, since, std::max(since, until));
+    // With a steady system clock, it was a pause or a step of the reference.
+    Sighting::Span cause{.reason = Reason::kClockStepped};
+    if (has_passes_ && last_.kind != kPassBegins) {
+      if (!account_.dropouts.empty() && account_.dropouts.back().until > last_.reached)
+        cause = account_.dropouts.back();
+      cause = account_.open_dropout.value_or(cause);
+    }
+    add(kDoubted, cause.reason, since, std::max(since, until));
     if (!has_passes_) add(kPassBegins, Reason::kNone, last_.reached + offset_, account_.now + offset_);
   }
 
@@ -242,16 +251,48 @@ std::optional<Stretch> take_look(std::vector<Stretch>& stretches) {
   if (stretches.empty() || stretches.back().kind != Stretch::Kind::kLook) return std::nullopt;
   const Stretch look = stretches.back();
   stretches.pop_back();
-  return is_sane(look.period.until) ? std::optional{look} : std::nullopt;
+  return is_sane(look.period.since) && is_sane(look.period.until) ? std::optional{look} : std::nullopt;
 }
 
 // From one boot to another, only a step back to before the last look shows.
-void add_any_step(std::vector<Stretch>& stretches, const Stretch& look, Nanos utc, const Boot& boot) {
+bool add_any_step(std::vector<Stretch>& stretches, const Stretch& look, Nanos utc, const Boot& boot) {
   const Nanos then = look.period.until;
   const Nanos step = boot.id == look.counts.run ? boot.utc - look.offset : std::min(utc - then, Nanos{});
-  if (std::chrono::abs(step) <= kLeastStep) return;
+  if (std::chrono::abs(step) <= kLeastStep) return false;
   add_note(stretches, {then, clamped(Int128{utc.count()} - step.count())}, Stretch::Kind::kPassEnds);
   add_note(stretches, {clamped(Int128{then.count()} + step.count()), utc}, Stretch::Kind::kPassBegins);
+  return true;
+}
+
+// Adds any step since the `last` one.
+Stretch next_look(std::vector<Stretch>& stretches, const std::optional<Stretch>& last,
+                  const Sighting& sighting) {
+  Stretch look{.period = {sighting.utc, sighting.utc},
+               .kind = Stretch::Kind::kLook,
+               .tag = static_cast<std::uint32_t>(sighting.reference.timescale),
+               .reached = sighting.reference.time,
+               .counts = {sighting.boot.id},
+               .offset = sighting.boot.utc};
+  if (!last || add_any_step(stretches, *last, sighting.utc, sighting.boot)) return look;
+  if (last->tag == look.tag && last->counts.run == look.counts.run && sighting.outside == Reason::kNone &&
+      sighting.utc - last->period.until < kLongestLag) {
+    look.period.since = last->period.since;
+    look.reached = last->reached;
+  }
+  return look;
+}
+
+void add_account(std::vector<Stretch>& stretches, const Sighting::Account& account, Nanos utc,
+                 std::optional<Stretch>& look, bool has_passes) {
+  const Nanos offset = utc - account.now.time_since_epoch();
+  if (!is_sane(offset)) return;
+  Stretch waiting_since{.reached = account.now, .offset = offset};
+  if (look && std::exchange(look->tag, 0) != 0 && has_passes) {
+    const Nanos then = look->period.since - look->reached.time_since_epoch();
+    if (is_sane(then) && std::chrono::abs(then - offset) < kLeastStep / 2)
+      waiting_since = {.reached = look->reached, .offset = then};
+  }
+  Extension(stretches, account, offset, has_passes, waiting_since).add_all();
 }
 
 fs::path older_record(const fs::path& file) {
@@ -310,8 +351,9 @@ Sighting Sighting::of(const records::GuestReport& report, const Moment& now, Rea
     outside =
         report.dropouts > 0 && last.length == kUnbounded ? reason_of(last.cause) : Reason::kNotYetSynced;
   }
-  return {now.utc, account_of(report, now), outside,
-          static_cast<std::uint32_t>(report.first_agent_id + report.dropouts + (synced ? 1 : 0)), now.boot};
+  return {now.utc,  account_of(report, now),
+          outside,  static_cast<std::uint32_t>(report.first_agent_id + report.dropouts + (synced ? 1 : 0)),
+          now.boot, now.reference ? records::Dated{now.timescale, *now.reference} : records::Dated{}};
 }
 
 bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& after) {
@@ -331,17 +373,8 @@ void extend(std::vector<Stretch>& stretches, const Sighting& sighting) {
   if (sighting.roll) return add_roll(stretches, *sighting.roll);
   std::optional<Stretch> look = take_look(stretches);
   const bool has_passes = look && look->counts.run == sighting.boot.id;
-  if (sighting.boot.id != 0) {
-    if (look) add_any_step(stretches, *look, sighting.utc, sighting.boot);
-    look = {.period = {sighting.utc, sighting.utc},
-            .kind = Stretch::Kind::kLook,
-            .counts = {sighting.boot.id},
-            .offset = sighting.boot.utc};
-  }
-  if (const auto& account = sighting.account) {
-    if (const Nanos offset = sighting.utc - account->now.time_since_epoch(); is_sane(offset))
-      Extension(stretches, *account, offset, has_passes).add_all();
-  }
+  if (sighting.boot.id != 0) look = next_look(stretches, look, sighting);
+  if (sighting.account) add_account(stretches, *sighting.account, sighting.utc, look, has_passes);
   if (sighting.outside != Reason::kNone) add_outside(stretches, sighting);
   if (look) stretches.push_back(*look);
 }

@@ -56,7 +56,9 @@ struct Stretch {
     // that gap by its old time and by its new one. A pass is the time from one step to the next.
     kPassEnds,
     kPassBegins,
-    kLook,  // The last one, which ends the record. `counts.run` and `offset` are its Boot.
+    kLook,  // The last one, which ends the record. `counts.run` and `offset` are its Boot. Its period starts
+            // at the first of the looks that have proved nothing, for which `reached` and `tag` give the
+            // reference and its timescale.
     kRoll,
   };
 
@@ -106,6 +108,7 @@ struct Sighting {
   Reason outside = Reason::kNone;  // Why the guest is not SYNCED now.
   std::uint32_t dropout = 0;
   Boot boot;
+  records::Dated reference;  // Also where there is no account.
   std::optional<Roll> roll;  // In place of all that, for a look at the whole host.
 };
 

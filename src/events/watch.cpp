@@ -83,8 +83,9 @@ std::optional<Fact> fact_in(const nlohmann::json& entry) try {
   auto incident = incident_in(entry.value("incident", entry).dump());
   if (!incident) return std::nullopt;
   incident->logged_utc = Nanos{entry.contains("kind") ? entry.at("logged_utc_ns").get<std::int64_t>() : 0};
-  Fact fact{entry.value("kind", Fact::Kind::kTold), std::move(*incident),
-            Nanos{entry.value("outside_since_ns", Nanos::min().count())}};
+  const Fact::Kind kind = entry.value("kind", Fact::Kind::kTold);
+  const Nanos outside_since{entry.value("outside_since_ns", Nanos::min().count())};
+  Fact fact{kind, std::move(*incident), outside_since};
   if (entry.contains("first_synced_ns"))
     fact.first_synced = Nanos{entry.at("first_synced_ns").get<std::int64_t>()};
   return fact;
@@ -105,10 +106,9 @@ std::vector<Fact> Watch::observe(const Look& look) {
   copy(*report, look.now);
   const Incident::Key next = next_dropout(*report);
   if (look.condition.may_be_synced()) {
-    facts_.push_back({Fact::Kind::kSynced,
-                      {next, "bound_proved", look.now.utc},
-                      std::exchange(outside_since_, Nanos::max()),
-                      first_synced(*report, look.now)});
+    const std::optional<Nanos> since = first_synced(*report, look.now);
+    facts_.push_back({Fact::Kind::kSynced, {next, "bound_proved", look.now.utc}, outside_since_, since});
+    outside_since_ = Nanos::max();
     last_synced_ = {next, utc_of(report->time, *report, look.now)};
   } else if (const Reason reason = look.presumed(); reason != Reason::kNone) {
     facts_.push_back({Fact::Kind::kPresumed,
@@ -157,6 +157,10 @@ std::vector<Fact> Watch::found_gone(Nanos utc, std::string_view cause) {
   end_synced(cause);
   facts_.push_back({Fact::Kind::kFoundGone, {{}, std::string(cause), utc}});
   return take_news();
+}
+
+void Watch::log_has_changed() {
+  std::erase_if(last_facts_, [](const Fact& fact) { return fact.kind == Fact::Kind::kSynced; });
 }
 
 // A region that is let go has been made void, so only its report still means anything.

@@ -67,6 +67,9 @@ class Watch {
   // Empty unless the guest was SYNCED at the last look.
   [[nodiscard]] const std::optional<LastSynced>& last_synced() const { return last_synced_; }
 
+  // A restore may have reopened a line. So the next look says again that the guest is SYNCED, if it is.
+  void log_has_changed();
+
   // Each returns what the last look did not show.
   [[nodiscard]] std::vector<Fact> observe(const Look& look);
   [[nodiscard]] std::vector<Fact> observe_deleted(const Look& look);

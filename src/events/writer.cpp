@@ -16,7 +16,6 @@ using std::chrono::steady_clock;
 
 constexpr std::size_t kMostSightings = 32;
 constexpr auto kRest = 2s;          // After a failure.
-constexpr auto kHung = 5s;          // A write that takes longer is a shortfall.
 constexpr auto kLastWords = 200ms;  // How long the disk may hold up a stop, and so a restart.
 
 }  // namespace
@@ -36,7 +35,9 @@ void Writer::add(const std::string& guest, nlohmann::json event) {
 }
 
 void Writer::add_sighting(const std::string& guest, Sighting sighting) {
-  if (!sighting.account && !sighting.roll && sighting.outside == Reason::kNone) return;
+  if (!sighting.account && sighting.reference.timescale == 0 && !sighting.roll &&
+      sighting.outside == Reason::kNone)
+    return;
   std::vector<Sighting>& waiting = waiting_.sightings[guest];
   waiting.push_back(std::move(sighting));
   if (waiting.size() <= kMostSightings) return;
@@ -47,7 +48,8 @@ void Writer::add_sighting(const std::string& guest, Sighting sighting) {
 }
 
 void Writer::collect() {
-  if (writing_.valid() && steady_clock::now() > hung_from_) note_shortfall(Shortfall::kEventLog, ETIMEDOUT);
+  if (writing_.valid() && !platform::is_ready(writing_) && wait_->has_hung())
+    note_shortfall(Shortfall::kEventLog, ETIMEDOUT);
   if (!platform::is_ready(writing_)) return;
   Batch left = writing_.get();
   in_flight_.clear();
@@ -90,7 +92,9 @@ void Writer::start_batch(bool with_all_sightings) {
   std::ranges::copy_if(waiting_.sightings, std::inserter(batch.sightings, batch.sightings.end()), is_due);
   if (batch.lines.empty() && batch.sightings.empty()) return;
 
-  writing_ = platform::run_detached([batch = std::move(batch), disk = disk_]() mutable {
+  wait_ = std::make_shared<platform::DiskWait>();
+  writing_ = platform::run_detached([batch = std::move(batch), disk = disk_, wait = wait_]() mutable {
+    wait->begin();
     const auto take_from = [&](auto& guests, const auto& write) {
       std::erase_if(guests, [&](const auto& guest) {
         try {
@@ -111,7 +115,6 @@ void Writer::start_batch(bool with_all_sightings) {
     return std::move(batch);
   });
   if (!writing_.valid()) return;
-  hung_from_ = steady_clock::now() + kHung;
   if (with_all_sightings) sightings_due_ = steady_clock::now() + disk_.pace;
   std::erase_if(waiting_.sightings, is_due);
   in_flight_ = std::exchange(waiting_.lines, {});

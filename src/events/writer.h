@@ -8,11 +8,13 @@
 #include <functional>
 #include <future>
 #include <map>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
 #include "events/record.h"
+#include "platform/disk_wait.h"
 
 namespace cotime::events {
 
@@ -64,8 +66,8 @@ class Writer {
   Batch waiting_;
   Lines in_flight_;
   std::future<Batch> writing_;  // It gives what is left.
+  std::shared_ptr<platform::DiskWait> wait_;
   std::chrono::steady_clock::time_point resting_until_;
-  std::chrono::steady_clock::time_point hung_from_;
   std::chrono::steady_clock::time_point sightings_due_;
   bool failing_ = false;
 };

@@ -21,6 +21,10 @@ bool synced_at(const clock::ClockModel& model, RawTime now) {
   return clock::reading_at(model, now).status == Status::kSynced;
 }
 
+Status best_status(const clock::Reading& aged, const Statistics::Circumstances& circumstances) {
+  return circumstances.dropped ? std::max(aged.status, Status::kHoldover) : Status::kSynced;
+}
+
 records::LastStanding last_set(const records::GuestReport& report) {
   if (report.status == static_cast<std::int64_t>(Status::kUnsynced)) return report.sync.before_loss;
   return {report.time, report.synced_until, report.epoch};
@@ -104,6 +108,8 @@ void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nan
                                  const Circumstances& circumstances) {
   const RawTime start = published_.slew.anchor;
   const bool was_synced = synced_at(published_, start);
+  // The last agent may have died between publishing SYNCED and reporting that.
+  if (was_synced && report_.dropouts > 0) end_dropout(clock::time_at(published_, start), start);
   const bool has_lapsed = aged.status != Status::kSynced || !is_synced;
   if (was_synced && (has_lapsed || circumstances.handed_over)) {
     // A disruption or a loss came at some moment since the last round, which the counter cannot tell.
@@ -114,6 +120,7 @@ void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nan
     report_.outside_synced += start + elapsed - left;
     begin_dropout(has_lapsed ? cause : Cause::kLostPage, clock::time_at(published_, left));
     awaits_exchange_ = published_.target;
+    if (cause == Cause::kReferenceBroke && utc_) before_alarm_ = {left, *utc_};
   } else if (!was_synced && published_.ceiling != Status::kUnsynced &&
              report_.status == static_cast<std::int64_t>(Status::kSynced)) {
     // The last agent died between taking the bound away and reporting that.
@@ -123,11 +130,16 @@ void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nan
   } else if (!was_synced && ever_synced_) {
     report_.outside_synced += elapsed;
   }
-  if (circumstances.disruption != Disruption::kNone) awaits_exchange_.reset();
-  const bool marked = circumstances.disruption == Disruption::kMarker;
+  follow_disruption(circumstances.disruption, elapsed);
+  if ((!is_synced || first_round_) && since_marker_ > kRecovery) unplan_dropout(cause);
+}
+
+void Statistics::follow_disruption(Disruption disruption, Nanos elapsed) {
+  if (disruption != Disruption::kNone) awaits_exchange_.reset();
+  if (disruption != Disruption::kNone && disruption != Disruption::kAlarm) before_alarm_.reset();
+  const bool marked = disruption == Disruption::kMarker;
   if (marked) since_marker_ = {};
   if (!marked || first_round_) since_marker_ += elapsed;
-  if ((!is_synced || first_round_) && since_marker_ > kRecovery) unplan_dropout(cause);
 }
 
 // By this round's exchange, unless the round has been held up since.
@@ -189,11 +201,12 @@ void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
                   same_timescale ? std::min(last.time, now) : now);
 }
 
-void Statistics::count_round(const clock::ClockModel& before, const clock::ClockModel& next,
+void Statistics::count_round(const clock::ClockModel& before, clock::ClockModel next,
                              const records::SyncReport& diagnostics, Circumstances circumstances) {
   circumstances.handed_over |= inherits_a_handover();
   const RawTime now = next.slew.anchor;
   const clock::Reading aged = clock::reading_at(before, now);
+  next.ceiling = std::min(next.ceiling, best_status(aged, circumstances));
   const clock::Reading fresh = clock::reading_at(next, now);
   const Nanos elapsed = std::min(time_passed(now, aged.time, circumstances.disruption), most_passed(next));
   // A counter that has gone back brings the last exchange no nearer.
@@ -219,7 +232,7 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
     follow_epoch(fresh.time - aged.time);
   if (fresh.status != Status::kUnsynced) keep_dates_before(fresh.time);
   if (is_synced) {
-    end_dropout(clock::time_at(next, in_force));
+    end_dropout(clock::time_at(next, in_force), in_force);
     report_.all_followed = std::min(report_.all_followed, fresh.time);
   }
   if (circumstances.has_stragglers || circumstances.handed_over) report_.all_followed = HostTime::max();
@@ -264,8 +277,9 @@ void Statistics::count_wrong_stretch(HostTime from, HostTime until) {
 
 bool Statistics::wants_utc() const {
   constexpr std::uint64_t kRounds = 128;
-  return ever_synced_ && (!utc_ || !clock::names_timescale(published_.epoch, utc_->timescale) ||
-                          report_.rounds % kRounds == 0);
+  return ever_synced_ &&
+         (!utc_ || before_alarm_ || !clock::names_timescale(published_.epoch, utc_->timescale) ||
+          report_.rounds % kRounds == 0);
 }
 
 // The step to a new timescale includes any pause for which the counter stood still. The dates must not move
@@ -327,12 +341,20 @@ void Statistics::unplan_dropout(Cause cause) {
   ++dropouts_of(cause, report_);
 }
 
-void Statistics::end_dropout(HostTime ended) {
+void Statistics::end_dropout(HostTime ended, RawTime now) {
   records::Dropout& last = report_.history.numbered(report_.dropouts);
-  if (last.length == kUnbounded) last.length = std::max(ended - last.began, Nanos::zero());
+  if (last.length != kUnbounded) return;
+  last.length = std::max(ended - last.began, Nanos::zero());
+  const auto before = std::exchange(before_alarm_, std::nullopt);
+  if (!before || !utc_) return;
+  // The counter may have stood in a suspend, so a step forward is left out only if UTC shows it too.
+  const Nanos step = std::max(before->utc.offset - utc_->offset, Nanos::zero());
+  last.length = std::max(now - before->counter, last.length - step);
+  last.began = ended - last.length;
 }
 
 void Statistics::follow_epoch(Nanos step) {
+  before_alarm_.reset();
   for (records::Dropout& dropout : report_.history.recent) dropout.began += step;
   report_.wrong.from += step;
   report_.wrong.until += step;

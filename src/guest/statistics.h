@@ -23,6 +23,7 @@ class Statistics {
     double steering_limit_ppm = 0;  // The reference's. Any change withdraws the bound.
     bool region_lost = false;       // At the disruption, its signal was void or absent.
     bool handed_over = false;  // To a new page. Following it costs each handle a reading that is not SYNCED.
+    bool dropped = false;      // The page did not take the new model, so it ends no dropout.
     bool has_stragglers = false;  // As the round began, a handle may still have been on a lost page.
     // The HostStatus's words, loaded before the round's last check for a disruption.
     std::uint64_t marker = 0;
@@ -51,7 +52,7 @@ class Statistics {
   void count_sample(const ptp::Sample& sample);
 
   // `before` is the model that readers had until `next` took over.
-  void count_round(const clock::ClockModel& before, const clock::ClockModel& next,
+  void count_round(const clock::ClockModel& before, clock::ClockModel next,
                    const records::SyncReport& diagnostics, Circumstances circumstances);
 
   // The region held another agent's report in place of this one's last: two guests have the same region.
@@ -71,6 +72,12 @@ class Statistics {
     HostTime time{};  // By its exchange.
   };
 
+  // The start of a dropout across which the reference may have stepped.
+  struct BeforeAlarm {
+    RawTime counter{};
+    UtcOffset utc;
+  };
+
   [[nodiscard]] records::Cause cause_of_dropout(const records::SyncReport& diagnostics,
                                                 const Circumstances& circumstances, Nanos elapsed) const;
   [[nodiscard]] Nanos time_passed(RawTime now, HostTime time, clock::Disruption disruption) const;
@@ -80,6 +87,7 @@ class Statistics {
   [[nodiscard]] bool had_left_before(const records::Dated& marked, RawTime now) const;
   void follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, records::Cause cause,
                        const Circumstances& circumstances);
+  void follow_disruption(clock::Disruption disruption, Nanos elapsed);
   void book(Nanos total_before, const clock::ClockModel& next, Nanos elapsed);
   [[nodiscard]] bool is_answered() const;
   [[nodiscard]] std::optional<HostTime> host_time_at(RawTime now) const;
@@ -88,7 +96,7 @@ class Statistics {
   void begin_dropout(records::Cause cause, HostTime began);
   void confirm();
   void unplan_dropout(records::Cause cause);
-  void end_dropout(HostTime ended);
+  void end_dropout(HostTime ended, RawTime now);
   void follow_epoch(Nanos step);
   void keep_dates_before(HostTime now);
   void note_discards();
@@ -112,7 +120,8 @@ class Statistics {
   std::uint64_t unanswered_rounds_ = 0;  // In a row, before this one.
   ptp::DiscardCounts discards_before_;
   std::optional<UtcOffset> utc_;
-  Nanos moved_since_utc_{};  // By follow_epoch().
+  std::optional<BeforeAlarm> before_alarm_;  // Until it ends, or the counter may have jumped.
+  Nanos moved_since_utc_{};                  // By follow_epoch().
   Nanos since_marker_{};
   Nanos bucket_age_{};
   Nanos widest_in_bucket_{};

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "events/status_changes.h"
 #include "guest/counter_watch.h"
@@ -129,10 +130,12 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   if (const NumberedCalibration& offer = offered_.value();
       std::exchange(offer_adopted_, offer.number) != offer.number)
     machine_.synchronizer().adopt(offer.calibration);
+  const Nanos checking_at = read_clock(CLOCK_MONOTONIC);
   const bool found = disrupted();
   // The round's samples may be from beyond a marker too, and there is no page to publish on.
   if (!writer_.has_looked()) return machine_.on(rounds::Published{published_time(), writer_.counter().now()});
   faults_.looked(platform::Look::kBeforeSteering);
+  round_.checked_at = checking_at;
   return machine_.on(rounds::Checked{found, writer_.current(), writer_.next_switch()});
 }
 
@@ -143,7 +146,7 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   keeper_.keep(area, machine_.synchronizer().evidence());
   clock::ClockModel model = *publish.model;
   writer_.permit(consents_.apply(writer_.note().consent, before, model));
-  writer_.publish(model);
+  circumstances_.dropped = !writer_.publish(model);
   if (writer_.note().epoch != before.epoch) machine_.synchronizer().end_consent();
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);

@@ -9,7 +9,6 @@
 #include <thread>
 #include <utility>
 
-#include "base/random.h"
 #include "events/files.h"
 #include "events/handover.h"
 #include "events/ledger.h"
@@ -51,10 +50,9 @@ void log_facts(const fs::path& log, const events::Writer::Texts& entries) {
   if (!lines.empty() || !logged) events::append_events(log, lines, kMostBytesForAGuest);
 }
 
-// The logs of the guests that are not on the host.
-struct Departed {
+struct KeptLogs {
   std::map<std::string, std::uint64_t> imprints;
-  // Those that have changed, as at a restore, and so may not say that their guests left.
+  // Since the tidying before. After a restore, they may not say that a guest has left, or is SYNCED again.
   std::vector<std::string> changed;
   std::string error;
 };
@@ -68,29 +66,35 @@ bool was_ever_synced(const fs::path& log) try {
 }
 
 // Makes the folder of logs, and deletes those of all but the last guests to leave.
-Departed tidy_logs(const fs::path& logs, const std::set<std::string>& present, const Departed& before) try {
+KeptLogs tidy_logs(const fs::path& logs, const std::set<std::string>& present, const KeptLogs& before) try {
   regions::create_folder(logs);
-  std::vector<std::pair<fs::file_time_type, std::string>> found;
+  KeptLogs kept;
+  const auto has_changed = [&](const std::string& guest, std::initializer_list<fs::path> files) {
+    std::uint64_t& imprint = kept.imprints[guest];
+    for (const fs::path& file : files) imprint += platform::imprint_of(platform::facts_of(file));
+    return !before.imprints.contains(guest) || before.imprints.at(guest) != imprint;
+  };
+  std::vector<std::pair<fs::file_time_type, std::string>> departed;
   for (const std::string& guest : events::logged_guests(logs)) {
-    if (present.contains(guest)) continue;
     const fs::path log = events::log_folder(logs, guest);
+    if (present.contains(guest)) {
+      if (has_changed(guest, {log / "events.jsonl"}) && kept.imprints[guest] != 0)
+        kept.changed.push_back(guest);
+      continue;
+    }
     std::error_code never_written;
-    found.emplace_back(std::max(fs::last_write_time(log / "events.jsonl", never_written),
-                                fs::last_write_time(events::record_file(log), never_written)),
-                       guest);
+    departed.emplace_back(std::max(fs::last_write_time(log / "events.jsonl", never_written),
+                                   fs::last_write_time(events::record_file(log), never_written)),
+                          guest);
   }
-  std::ranges::sort(found, std::greater{});
-  Departed kept;
-  for (const auto& [date, guest] : found) {
+  std::ranges::sort(departed, std::greater{});
+  for (const auto& [date, guest] : departed) {
     const fs::path log = events::log_folder(logs, guest);
-    if (present.size() + kept.imprints.size() >= kMostLogs) {
+    if (kept.imprints.size() >= kMostLogs) {
       platform::in_held_folder(log, [](const fs::path& held) { fs::remove_all(held); });
       continue;
     }
-    const std::uint64_t imprint = kept.imprints[guest] =
-        platform::imprint_of(platform::facts_of(log / "events.jsonl")) +
-        platform::imprint_of(platform::facts_of(events::record_file(log)));
-    if ((!before.imprints.contains(guest) || before.imprints.at(guest) != imprint) && was_ever_synced(log))
+    if (has_changed(guest, {log / "events.jsonl", events::record_file(log)}) && was_ever_synced(log))
       kept.changed.push_back(guest);
   }
   return kept;
@@ -142,8 +146,6 @@ class EventLog final : public Service {
  private:
   void run(const std::stop_token& stop) {
     watches_ = handover_.take_over(writer_);
-    if (context_.options.steering_limit_ppm > 0)  // The last daemon may have left a dropout of UTC open.
-      log("", {{events::Fact::Kind::kSynced, {{id_, true, 1}, "bound_proved", utc_now()}}});
     std::mutex mutex;
     std::unique_lock lock(mutex);
     std::condition_variable_any stopped;
@@ -212,12 +214,16 @@ class EventLog final : public Service {
   }
 
   void tidy() {
-    if (platform::is_ready(tidying_)) departed_ = tidying_.get();
-    for (const std::string& guest : std::exchange(departed_.changed, {})) {
-      if (!watches_.contains(guest)) log(guest, {events::not_on_the_host(utc_now())});
+    if (platform::is_ready(tidying_)) kept_ = tidying_.get();
+    for (const std::string& guest : std::exchange(kept_.changed, {})) {
+      if (watches_.contains(guest)) {
+        watches_[guest].log_has_changed();
+      } else {
+        log(guest, {events::not_on_the_host(utc_now())});
+      }
     }
     if (looks_++ % kLooksToATidying != 0 || tidying_.valid()) return;
-    tidying_ = platform::run_detached([logs = logs_, present = names_in(guests_), before = departed_] {
+    tidying_ = platform::run_detached([logs = logs_, present = names_in(guests_), before = kept_] {
       return tidy_logs(logs, present, before);
     });
   }
@@ -225,12 +231,20 @@ class EventLog final : public Service {
   void copy_utc_dropouts() {
     const UtcDropouts all = context_.utc_dropouts();
     const UtcDropouts copied = std::exchange(utc_dropouts_, all);
+    // An earlier count may have left a dropout open.
+    if (all.first_daemon != copied.first_daemon && context_.options.steering_limit_ppm > 0)
+      log("", {{events::Fact::Kind::kSynced,
+                {{all.first_daemon, true, all.count + 1}, "bound_proved", utc_now()}}});
     for (std::uint64_t age = std::min(all.count, all.recent.size()); age-- > 0;) {
       const std::uint64_t number = all.count - age;
       const UtcDropout& dropout = all.numbered(number);
       if (number <= copied.count && dropout.length == copied.numbered(number).length) continue;
-      events::Incident incident{{id_, true, number}, std::string(dropout.cause_name()), dropout.began_utc};
-      if (dropout.length != kUnbounded) incident.length = dropout.length;
+      events::Incident incident{
+          {all.first_daemon, true, number}, std::string(dropout.cause_name()), dropout.began_utc};
+      if (dropout.length != kUnbounded) {
+        incident.length = dropout.length;
+        incident.ended_by = dropout.ended_utc;
+      }
       log("", {{events::Fact::Kind::kTold, incident}});
     }
   }
@@ -268,9 +282,8 @@ class EventLog final : public Service {
   std::vector<GuestView> joined_;  // All that were there at any change since.
   std::uint64_t looks_ = 0;
   Nanos called_{};  // The roll, by CLOCK_BOOTTIME.
-  std::future<Departed> tidying_;
-  Departed departed_;
-  std::uint64_t id_ = random_word();  // Each daemon counts the dropouts of UTC from 1.
+  std::future<KeptLogs> tidying_;
+  KeptLogs kept_;
   UtcDropouts utc_dropouts_;
   std::jthread thread_;
 };

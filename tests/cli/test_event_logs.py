@@ -86,6 +86,12 @@ def test_each_outage_of_utc_is_logged_once_and_apart_from_the_guests(plant):
         plant.kill(plant.daemon)
         serve()
         wait_for(lambda count=count: outages() == count, 20, "line for the outage")
+    for _ in range(3):  # Each dies before its log's next look.
+        wait_for(lambda: plant.in_guest("press", "now").get("utc_status") == "SYNCED", 20, "UTC")
+        plant.kill(plant.daemon)
+        wait_for(lambda: plant.in_guest("press", "now").get("utc_status") != "SYNCED", 20, "outage")
+        serve()
+    wait_for(lambda: outages() == 5, 20, "lines for the crashes")
     assert not any(event["cause"].startswith("utc_") for event in plant.hosts_log())
 
 

@@ -6,6 +6,7 @@ import time
 import urllib.request
 
 import pytest
+from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from rig import PREFIX, wait_for
 from test_gaps_in_the_record import boot_as_a_vm, ended, logged
@@ -82,6 +83,17 @@ def test_a_vm_that_the_hook_has_released_has_stopped(plant, host):
     host.region.unlink()
     assert wait_for(host.causes, 20, "line") == ["guest_stopped"]
     assert not host.has_series()
+
+
+@known_bug("deleted-region-passes-for-a-shutdown")
+def test_a_paused_vm_with_no_record_of_its_launch_has_not_stopped(plant, host):
+    host.record.unlink()
+    plant.agents["press"].send_signal(signal.SIGSTOP)
+    plant.let_a_round_fall_due()
+    host.region.unlink()
+    causes = wait_for(host.causes, 20, "line")
+    with the_bug():
+        assert causes == ["region_deleted"]
 
 
 def test_a_lower_steering_limit_is_a_change_of_the_reference(plant):

@@ -42,6 +42,12 @@ TEST_F(HostHistoryTest, LinesThatWereNotReadAreNotMissing) {
   EXPECT_FALSE(history.events[0].contains("missed"));
 }
 
+TEST_F(HostHistoryTest, ADropoutWithAStepInItIsListedOnBothSides) {
+  log({{1, true, 1}, "utc_clock_broke", 500s, 10s, 0, {}, 390s}, 391s);
+  for (const Nanos time : {385s, 500s}) EXPECT_EQ(ask({time, time}).events.size(), 1);
+  EXPECT_THAT(ask({392s, 499s}).events, testing::IsEmpty());
+}
+
 TEST_F(HostHistoryTest, AWrongStretchHadEndedWhenItWasLogged) {
   log({{1, false, 1}, std::string(kWrongCause), 100s, 1h}, 101s);
   EXPECT_EQ(ask({0s, 1000s}).events.at(0).at("length_ns"), Nanos{1s}.count());

@@ -255,6 +255,16 @@ TEST_F(RecordTest, AFirstPassIsNotGoodByTheProofOfTheSecond) {
             "good 100, not_watched 101, clock_stepped 150, agent_silent 190, good 200, not_watched 250");
 }
 
+TEST_F(RecordTest, TheFirstQuickExchangeAccountsForAllTheLooksThatMetASlowOne) {
+  boot_id = 1;
+  record.clear();
+  report.round_trip = 10us;
+  for (Nanos time = 101s; time < 108s; time += 1s) look(time);
+  report.round_trip = {};
+  look(108s);
+  EXPECT_EQ(story(), "good 100, not_watched 108");
+}
+
 TEST_F(RecordTest, AReaderFindsAStepThatNoWriterSaw) {
   const ScratchFolder folder;
   boot_id = 1;

@@ -79,6 +79,14 @@ TEST_F(LogInACrowd, ADropoutDoesNotWaitForTheCrowd) {
   EXPECT_EQ(looks_at_the_crowd_, 0);
 }
 
+TEST_F(LogInACrowd, ALineSaysHowLongItsRoundHasWaited) {
+  round_.report.dropouts = 1;
+  round_.checked_at = read_clock(CLOCK_MONOTONIC) - std::chrono::seconds{30};
+  show(clock::Status::kHoldover);
+  tick_until_written(3);
+  EXPECT_GE(events::read_events(options_.state).back().at("age_ns"), 30'000'000'000);
+}
+
 // The counter has stood still for 30 s, and the report is from before that.
 TEST_F(LogInACrowd, NoLookIsDatedByACounterThatAMarkerHasVoided) {
   using namespace std::chrono_literals;

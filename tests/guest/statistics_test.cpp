@@ -83,6 +83,38 @@ TEST_F(StatisticsTest, TheNextAgentCountsALostPageThatTheLastHadOnlyReplaced) {
   EXPECT_EQ(heir.report().all_followed, HostTime::max());
 }
 
+TEST_F(StatisticsTest, AModelThatThePageDidNotTakeEndsNoDropout) {
+  const ClockModel held = model_at(100ms, Status::kHoldover);
+  unanswered(held);
+  answered(model_at(200ms), {.dropped = true});
+  model = held;
+  answered(model_at(300ms));
+  EXPECT_NEAR(ms(report.history.numbered(1).length), 200, 1);
+  EXPECT_EQ(report.dropouts, 1U);
+}
+
+TEST_F(StatisticsTest, AStepOfTheReferenceIsNoPartOfItsDropout) {
+  statistics.note_utc({0, 1000s});
+  Nanos time{};
+  for (const Nanos offset : {900ms, 0ms}) {
+    unanswered(model_at(time + 100ms, Status::kHoldover, 900ms - offset), {.disruption = Disruption::kAlarm});
+    EXPECT_TRUE(statistics.wants_utc());
+    statistics.note_utc({0, 1000s - offset});
+    answered(model_at(time += 2s, Status::kSynced, offset));
+    const records::Dropout& dropout = report.history.numbered(report.dropouts);
+    EXPECT_NEAR(ms(dropout.length), 2000, 1);
+    EXPECT_EQ(dropout.began + dropout.length, report.time);
+  }
+}
+
+TEST_F(StatisticsTest, TheNextAgentEndsADropoutWhoseEndTheLastHadOnlyPublished) {
+  unanswered(model_at(100ms, Status::kHoldover));
+  Statistics heir{2, report, model_at(200ms)};
+  heir.count_round(model_at(200ms), model_at(5s), diagnostics, {});
+  EXPECT_EQ(heir.report().dropouts, 2U);
+  EXPECT_NEAR(ms(heir.report().history.numbered(1).length), 100, 1);
+}
+
 TEST_F(StatisticsTest, OnlyAnExchangeThatFindsTheOldLineRightConfirmsTheTimeBeforeADropout) {
   unanswered(model_at(1s, Status::kHoldover));
   EXPECT_NEAR(report.unconfirmed[1], 501, 1);
