@@ -45,7 +45,7 @@ std::string hazard_of(const Domain& domain) try {
     require_fit(next, devices->carrier);
     require_sound_room(next);
     require_own_slot(next);
-    require_tsc_as_defined(next);
+    require_tsc_as_attached(next);
   }
   if (domain.running || domain.saved) require_sound_room(Definition(domain.xml));
   return "";

@@ -11,6 +11,7 @@
 #include "vm/machine_fit.h"
 #include "vm/own_arguments.h"
 #include "vm/pmem_room.h"
+#include "vm/templates.h"
 
 namespace cotime::vm {
 namespace {
@@ -202,6 +203,7 @@ void attach(Definition& definition, const Attachment& attachment) {
   if (!region || !ring) {
     throw BadInput("libvirt can use regions only from a plainly named folder directly in /dev/shm");
   }
+  require_one_outcome(definition);
   // A VM that came from another host keeps its frequency.
   const std::int64_t earlier_hz = own_tsc_hz(definition);
   // The guest already knows its devices where libvirt has put them beside an earlier attachment's.

@@ -194,7 +194,7 @@ class Launcher {
   // each pause, and tells no hook.
   [[nodiscard]] std::string doubt_of_tsc() const try {
     if (!definition_.is_kvm()) return std::string{kEmulated};
-    require_tsc_as_defined(definition_);
+    require_tsc_as_attached(definition_);
     return std::string{platform::ClockSourceFiles(places_.root / "sys").read().tsc_withdrawn() ? kUnstable
                                                                                                : ""};
   } catch (const std::exception& error) {

@@ -92,4 +92,15 @@ void require_tsc_as_defined(const Definition& definition) {
   }
 }
 
+void require_tsc_as_attached(const Definition& definition) {
+  require_tsc_as_defined(definition);
+  const bool has_own_cpu =
+      std::ranges::count(options_in(definition.arguments()), "-cpu", &QemuOption::name) != 0;
+  if (!definition.is_kvm() || definition.metadata().empty() || has_own_cpu) return;
+  if (definition.find("cpu/feature[@name='invtsc' and not(@policy='disable' or @policy='forbid')]").empty() ||
+      definition.find("clock/timer[@name='tsc' and @frequency > 0]").empty())
+    throw BadInput(
+        "its definition has lost the CPU feature invtsc or the fixed TSC frequency. Attach it again");
+}
+
 }  // namespace cotime::vm

@@ -27,4 +27,7 @@ void require_no_hidden_options(const Definition& definition);
 // Throws BadInput if a KVM guest's arguments take away invtsc, the fixed frequency, or KVM itself.
 void require_tsc_as_defined(const Definition& definition);
 
+// The same, and also if the elements that `attach` added for those two have been edited away.
+void require_tsc_as_attached(const Definition& definition);
+
 }  // namespace cotime::vm

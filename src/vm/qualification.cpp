@@ -1,8 +1,11 @@
 #include "vm/qualification.h"
 
 #include <cpuid.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include "base/errors.h"
 #include "platform/machine.h"
 #include "regions/regions.h"
 #include "vm/launch_record.h"
@@ -32,16 +35,26 @@ void tell_running_guests(const Places& places, bool passed) {
   }
 }
 
+// A power cut must not bring a revoked pass back.
+void flush_pass(const Places& places) {
+  for (const auto& path : {pass_path(places), places.lasting()}) {
+    if (exists(path) && ::fsync(platform::Descriptor::open(path, O_RDONLY).get()) != 0)
+      throw_errno("cannot flush " + path.string());
+  }
+}
+
 }  // namespace
 
 void record_pass(const Places& places) {
   replace_text(pass_path(places), this_host(places) + "\n");
   tell_running_guests(places, true);
+  flush_pass(places);
 }
 
 void revoke_pass(const Places& places) {
   std::filesystem::remove(pass_path(places));
   tell_running_guests(places, false);
+  flush_pass(places);
 }
 
 bool has_pass(const Places& places) {

@@ -60,7 +60,9 @@ DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qe
 </domain>"""
 HOOK = "/etc/libvirt/hooks/qemu.d/cotime"
 AS_KVM = """#!/bin/bash
-exec /etc/libvirt/cotime "$@" <<<"$(sed "s/<domain type='qemu'/<domain type='kvm'/")"
+tsc="<cpu><feature name='invtsc'/></cpu><clock><timer name='tsc' frequency='1'/></clock>"
+[ "$2" = prepare ] || tsc=
+exec /etc/libvirt/cotime "$@" <<<"$(sed "s/<domain type='qemu'/<domain type='kvm'/; s|^</domain>|$tsc&|")"
 """
 
 

@@ -63,6 +63,18 @@ def test_a_given_frequency_replaces_attachs_own_but_not_the_users(file):
     assert own in file.read_text()
 
 
+@pytest.mark.parametrize("part, varied", [
+    ('<memory unit="GiB">2</memory>', '{% if a %}PART{% else %}<memory unit="GiB">24</memory>{% endif %}'),
+    ('<cpu mode="host-passthrough"/>', "{{if .a}}PART{{else}}PART{{end}}"),
+    ('<clock offset="utc"/>', "{% if a %}PART{% if b %}{% endif %}{%- endif %}"),
+    ("kvm", "{{ type }}")])
+def test_a_template_is_refused_if_it_varies_what_attach_goes_by(file, part, varied):
+    file.write_text(text := PRESS.replace(part, varied.replace("PART", part)))
+    assert "Render it first" in cotime("attach", "--xml", file, *TSC, expect=2).stderr
+    assert file.read_text() == text
+    assert attached(PRESS.replace("<vcpu>2</vcpu>", "{% if a %}<vcpu>2</vcpu>{% else %}{% endif %}"))
+
+
 def test_a_file_is_rewritten_in_place_and_libvirt_takes_it(file, tmp_path):
     file.chmod(0o640)
     link = tmp_path / "link.xml"

@@ -115,6 +115,14 @@ TEST_F(Hook, VouchesForNoGuestWhoseOwnArgumentsUndoItsTsc) {
   }
 }
 
+TEST_F(Hook, VouchesForNoGuestWhoseTscWasEditedAway) {
+  for (const char* added : {"cpu/feature", "clock/timer"}) {
+    Definition press = attached();
+    press.remove(press.find(added));
+    EXPECT_EQ(told(launch(press)).pauses_are_marked, 0U) << added;
+  }
+}
+
 TEST_F(Hook, VouchesForAGuestWhoseOwnArgumentsKeepItsTsc) {
   for (const auto& arguments : std::vector<std::vector<std::string>>{
            {"-cpu", "Penryn", "-cpu", "host,+invtsc,tsc_freq=2G"},
