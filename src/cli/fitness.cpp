@@ -114,6 +114,14 @@ void check_clock(std::vector<Finding>& findings, const json& measured, const std
            program.fix});
       return;
     }
+    if (const std::string lost = guest.value("lost", ""); !lost.empty()) {
+      findings.push_back(
+          {"clock", kBroken,
+           fmt::format("it lost its {} for a part of the watch, and was then SYNCED only on its margin",
+                       lost),
+           fmt::format("Read the {}'s log for why it ended.", lost)});
+      return;
+    }
     findings.push_back(
         {"clock", kOk,
          fmt::format("SYNCED throughout, with a bound of {}, and at most {}",
@@ -163,6 +171,10 @@ Finding check_line(const json& guest, bool expected) {
 
 Finding check_pause(const json& pause, bool declared) {
   const std::string through = " through a pause of " + span(pause, "paused_ns");
+  if (pause.at("paused_ns") == 0 && pause.at("counter") != "unseen") {
+    return {"pause", kBroken, "the guest was not paused: its agent went on with its rounds",
+            "Give a --pause command that stops this very guest."};
+  }
   if (pause.at("counter") == "ran_on") return {"pause", kOk, "the counter ran on" + through};
   if (pause.at("counter") == "unseen") {
     return {"pause", kBroken, "too few exchanges before or after the pause to see what the counter did",

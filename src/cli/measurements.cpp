@@ -19,6 +19,7 @@
 #include "qualify/kvm_clock.h"
 #include "qualify/trial.h"
 #include "records/marking.h"
+#include "regions/ownership.h"
 #include "regions/regions.h"
 #include "transport/marking.h"
 
@@ -125,7 +126,11 @@ qualify::Pauser with_mark(GuestRegion& region, const qualify::Pauser& pauser) {
     transport::raise_marker(region.host_status);
     if (failure) std::rethrow_exception(failure);
   };
-  return {pause_and_mark, pauser.resume};
+  const auto keeps_its_rounds = [&region] {
+    return monitor::past_booking(region, monitor::reference_now(region)).value_or(Nanos{}) <
+           monitor::kRiddenOut;
+  };
+  return {pause_and_mark, pauser.resume, keeps_its_rounds};
 }
 
 // The host's survey, as if this were its only guest.
@@ -184,6 +189,8 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
   qualify::GuestWatch watched;
   keep_looking(watch.stop, watch.span, [&] {
     watched.add(glance_at(shared));
+    watched.add_identity("daemon", regions::daemon_of(region.parent_path()).value_or(0));
+    if (const auto report = shared.report.read()) watched.add_identity("agent", report->agent_id);
     return true;
   });
   json measured{{"guest", watched.results()}, {"survey", survey_of_one(region)}};
@@ -211,6 +218,7 @@ json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
   keep_looking(watch.stop, watch.span, [&] {
     survey = survey_guest(clock);
     watched.add(survey);
+    if (survey.contains("daemon")) watched.add_identity("daemon", survey.at("daemon").at("serving"));
     return !survey.contains("agent_problem");
   });
   json measured{{"guest", watched.results()}, {"survey", survey}};

@@ -48,6 +48,10 @@ void GuestWatch::add_pairing(const json& guest) {
   if (pairings_.empty() || pairing.host > pairings_.back().host) pairings_.push_back(pairing);
 }
 
+void GuestWatch::add_identity(const std::string& program, const json& identity) {
+  if (*identities_.emplace(program, identity).first != identity) lost_ = program;
+}
+
 json GuestWatch::results() const {
   json results{{"ever_synced", synced_ > 0},
                {"lapses", lapses_},
@@ -57,6 +61,7 @@ json GuestWatch::results() const {
     if (!round_trips_[path].empty())
       results["round_trips"][std::string(name(path))] = spread_of(round_trips_[path]);
   }
+  if (!lost_.empty()) results["lost"] = lost_;
   if (synced_ > 0) results["bound"] = spread_of(errors_);
   for (const char* key : {"holdover_margin_ns", "oscillator"}) {
     if (last_.contains(key)) results[key] = last_.at(key);

@@ -15,6 +15,9 @@ class GuestWatch {
   void add(const nlohmann::json& guest);
   void add_pairing(const nlohmann::json& guest);
 
+  // A program counts as lost if this ever changes.
+  void add_identity(const std::string& program, const nlohmann::json& identity);
+
   // The measurements. Whatever could not be seen is left out.
   [[nodiscard]] nlohmann::json results() const;
 
@@ -24,6 +27,8 @@ class GuestWatch {
  private:
   nlohmann::json last_ = nlohmann::json::object();
   nlohmann::json longest_ = nlohmann::json::object();  // Of the waits for a CPU, on either side.
+  nlohmann::json identities_ = nlohmann::json::object();
+  std::string lost_;
   std::size_t synced_ = 0;
   // Looks that did not find it SYNCED, or found a dropout counted.
   std::size_t lapses_ = 0;

@@ -30,7 +30,8 @@ void pause_when_asked(int line, const Pauser& pauser, Nanos length) {
     pauser.pause();
     const Nanos began = read_clock(CLOCK_MONOTONIC);
     stirs_within(line, length);
-    report["paused_ns"] = (read_clock(CLOCK_MONOTONIC) - began).count();
+    const bool ran = pauser.runs && pauser.runs();
+    report["paused_ns"] = ran ? 0 : (read_clock(CLOCK_MONOTONIC) - began).count();
   } catch (const std::exception& error) {
     report["failure"] = error.what();
   }

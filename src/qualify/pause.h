@@ -17,6 +17,7 @@ namespace cotime::qualify {
 struct Pauser {
   std::function<void()> pause;
   std::function<void()> resume;
+  std::function<bool()> runs;  // Asked at the end of the pause, which then counts as 0 long. It may be empty.
 };
 
 class Pause {

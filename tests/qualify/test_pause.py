@@ -54,3 +54,8 @@ def test_a_pause_that_reports_failure_is_undone_too(plant, pausing):
 
 def test_a_resume_that_fails_is_reported(pausing):
     assert "may still be paused" in cotime("qualify", "--seconds", 3, *pausing[:-1], "false", expect=3).stderr
+
+
+def test_a_command_that_pauses_nothing_does_not_pass(pausing):
+    pausing[pausing.index("--pause") + 1] = "true"
+    assert "the guest was not paused" in cotime("qualify", "--seconds", 3, *pausing, expect=1).stdout

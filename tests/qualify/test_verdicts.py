@@ -3,7 +3,9 @@
 import json
 import subprocess
 import time
+from pathlib import Path
 
+import pytest
 from rig import PREFIX, cotime, run, wait_for
 from test_qualify import health
 
@@ -36,6 +38,21 @@ def test_an_agent_that_dies_in_the_watch_gets_at_least_a_warning(plant):
     plant.kill(plant.agents["press"])
     verdicts = health(json.loads(tool.communicate()[0]))
     assert {verdict for link, verdict in verdicts.items() if link != "cpus"} & {"warning", "BROKEN"}
+
+
+@pytest.mark.parametrize("program", ["daemon", "agent"])
+def test_a_program_that_is_lost_fails_the_watch_though_it_comes_back(plant, program):
+    plant.start_daemon()
+    plant.boot("press")
+    wait_for(lambda: plant.in_guest("press", "status")["holdover_margin_ns"] > 4e9, 30, "margin")
+    tool = watch(plant, 4)
+    # It maps the region as its watch begins.
+    wait_for(lambda: "guest-press" in Path(f"/proc/{tool.pid}/maps").read_text(), 60, "watch")
+    time.sleep(0.5)
+    plant.kill(plant.daemon if program == "daemon" else plant.agents["press"])
+    time.sleep(0.5)
+    plant.start_daemon() if program == "daemon" else plant.start_agent("press")
+    assert health(json.loads(tool.communicate()[0]))["clock"] == "BROKEN"
 
 
 def test_cpus_that_cannot_be_listed_are_not_taken_for_one():
