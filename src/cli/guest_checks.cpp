@@ -138,7 +138,7 @@ Finding check_agent(const json& guest, bool excused) {
   if (status == "absent")
     return {"agent", kBroken, "no agent has run",
             restart + " A VM without cotime's device needs `cotime attach NAME` on the host."};
-  if (guest.value("marked", false)) {
+  if (guest.value("marked", false) && !guest.contains("silent_before_mark")) {
     return {"agent", kWarning, "marked, and silent since: its guest is taken to be paused",
             "Resume the guest. If it runs, restart cotime-guest in it."};
   }
@@ -229,6 +229,12 @@ Finding check_application(const json& guest, bool excused) {
   }
   if (guest.at("synced") == true) {
     if (!reporting(guest)) return {"application", kOk, "reads SYNCED until its holdover margin runs out"};
+    if (guest.contains("old_page_in_use")) {
+      return {"application", kWarning,
+              "a new one reads SYNCED, but another may still be on an earlier clock page, with no bound",
+              "In the guest, restart each application that ran before the page was lost or the upgrade was "
+              "finished."};
+    }
     if (!guest.value("/reading/member"_json_pointer, true)) {
       return {"application", kOk,
               "reads SYNCED, as an observer. A controller should be a member: put its user in the group that "

@@ -13,6 +13,7 @@
 #include "control/control.h"
 #include "library/translator.h"
 #include "monitor/describe.h"
+#include "monitor/orphan_note.h"
 #include "platform/procfs.h"
 #include "regions/ownership.h"
 #include "regions/regions.h"
@@ -72,6 +73,13 @@ void add_activity(json& guest, const fs::path& locked) try {
   return;  // The doctor then names every cause that there could be.
 }
 
+void add_orphans(json& guests, const fs::path& regions) {
+  for (const std::string& name : monitor::noted_orphans(regions)) {
+    if (std::ranges::none_of(guests, [&](const json& guest) { return guest.at("name") == name; }))
+      guests.push_back({{"name", name}, {"vm", name}, {"status", "no region"}, {"synced", false}});
+  }
+}
+
 // The agent speaks of the page that it writes, and the reading of the one that applications find.
 void defer_to_reading(json& guest) {
   const json reading = guest.value("reading", json{{"status", "unusable"}});
@@ -119,6 +127,7 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   }
   add_host_clock(host, mapped);
   vms.add_to(guests);
+  if (pid) add_orphans(guests, regions);
   const bool serves_one = std::ranges::count(served, true) > 0;
   const std::string activity = pid && !serves_one ? platform::activity_of(*pid, "cotime-host") : "";
   // With nobody to serve, a daemon that runs is all that can be asked.

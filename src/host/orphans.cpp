@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "monitor/heartbeat.h"
+#include "monitor/orphan_note.h"
 #include "regions/regions.h"
 #include "transport/identity.h"
 #include "transport/layout.h"
@@ -57,6 +58,8 @@ std::shared_ptr<const platform::Mapping> blank_region() try {
 
 }  // namespace
 
+bool Orphans::Departed::runs_on() const { return unended || reports == kReportsOfAnOrphan; }
+
 void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refused) {
   const auto now = std::chrono::steady_clock::now();
   const std::set<std::string> names = names_of(present);
@@ -91,14 +94,18 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
     const bool has_stopped = guest.report == 0 || now - guest.heard > kSilenceOfAStoppedGuest;
     return names.contains(guest.view.name) || (has_stopped && !guest.unended);
   });
+  std::set<std::string> orphans;
+  for (const Departed& guest : departed_) {
+    if (guest.runs_on()) orphans.insert(guest.view.name);
+  }
+  if (orphans != noted_ && monitor::note_orphans(regions_, orphans)) noted_ = orphans;
 }
 
 std::vector<GuestView> Orphans::added_to(std::vector<GuestView> present) const {
   const std::set<std::string> names = names_of(present);
   const std::scoped_lock lock(mutex_);
   for (const Departed& guest : departed_) {
-    if ((guest.unended || guest.reports == kReportsOfAnOrphan) && !names.contains(guest.view.name))
-      present.push_back(guest.view);
+    if (guest.runs_on() && !names.contains(guest.view.name)) present.push_back(guest.view);
   }
   return present;
 }

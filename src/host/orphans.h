@@ -6,6 +6,7 @@
 #include <chrono>
 #include <filesystem>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -32,6 +33,8 @@ class Orphans {
     int reports = 0;           // That it has written since it left, up to kReportsOfAnOrphan.
     std::chrono::steady_clock::time_point heard;
     bool unended = false;  // The hook has not seen its VM end, or its entry is still in the folder.
+
+    [[nodiscard]] bool runs_on() const;
   };
 
   std::filesystem::path regions_;
@@ -39,6 +42,7 @@ class Orphans {
   std::vector<GuestView> present_;
   mutable std::mutex mutex_;
   std::vector<Departed> departed_;
+  std::optional<std::set<std::string>> noted_;  // For `cotime status`.
 };
 
 }  // namespace cotime::host

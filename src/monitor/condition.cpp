@@ -64,6 +64,12 @@ Condition condition_of(const transport::GuestRegion& region, bool alive, std::op
   Condition condition{.state = alive ? static_cast<State>(report->status) : State::kStale,
                       .marked = region.host_status.marker.load() != report->marker,
                       .alarmed = region.host_status.alarm.load() != report->alarm};
+  if (condition.marked && !alive) {
+    const records::HostStatus& status = region.host_status;
+    const records::Dated mark =
+        (status.marker - report->marker > 1 ? status.marked_before : status.marked).load();
+    condition.silent_before_mark = past_booking(region, mark.time).value_or(Nanos{}) > kRiddenOut;
+  }
   if (condition.marked || condition.alarmed) {
     report->error = kUnbounded;
   } else if (static_cast<State>(report->status) == State::kSynced && report->page_lost == 0 &&

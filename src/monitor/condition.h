@@ -41,6 +41,7 @@ struct Condition {
   // Raised since that report, so readers no longer trust the page.
   bool marked = false;
   bool alarmed = false;
+  bool silent_before_mark = false;  // So the mark does not explain the silence.
   // How much longer readers stay SYNCED with no more help, by the last report. 0 if they are not. Unless
   // current(), that is only an upper limit: the guest may since have rebooted, frozen or lost its page.
   Nanos reported_margin{};

@@ -122,6 +122,8 @@ json describe(const Condition& condition) {
              {"coasting_ns", condition.coasting().count()}};
   if (!condition.report) return guest;
   guest["marked"] = condition.marked;
+  if (condition.silent_before_mark) guest["silent_before_mark"] = true;
+  if (condition.report->all_followed == HostTime::max()) guest["old_page_in_use"] = true;
   guest["page_lost"] = condition.report->page_lost != 0;
   guest["contested"] = condition.report->contested != 0;
   guest.update(assumptions(*condition.report));

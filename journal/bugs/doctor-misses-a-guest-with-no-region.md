@@ -1,0 +1,14 @@
+# The host's doctor is healthy beside a VM that has lost its region
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** A provisioned VM's region was deleted, and it had no bound. `status` had no row for it, and `doctor` exited 0.
+
+**Cause.** The tool knew the folder's files and libvirt's VMs. Only the daemon still heard that guest.
+
+**Fix.** The daemon lists such guests in the file `without-region`, which exists only while there are any. The tool reads it while a daemon runs, and gives each a row and a broken link.
+A daemon that starts later cannot hear such a guest, so the row ends with a restart, unless libvirt knows the VM.
+
+**Where else.** The metrics and the log already had these guests.
+
+**Test.** `test_a_guest_that_runs_on_without_its_region_is_broken`, in tests/cli/test_doctor_hidden.py.

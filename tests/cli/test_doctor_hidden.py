@@ -1,0 +1,51 @@
+"""Faults that the doctor must name, though the guest's own row would not show them."""
+
+import signal
+import time
+
+from rig import cotime, wait_for
+from test_doctor import broken_on_host, links
+
+
+def test_a_mark_excuses_no_agent_that_was_silent_before(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    plant.kill(plant.agents["press"])
+    time.sleep(2)
+    assert broken_on_host(plant) == [("agent", "press")]
+    plant.on_host("mark", "press")
+    assert broken_on_host(plant) == [("agent", "press")]
+
+
+def test_a_guest_that_runs_on_without_its_region_is_broken(plant):
+    """As in a VM, this agent's own name for the region outlasts the host's."""
+    plant.start_daemon()
+    plant.boot("lathe")
+    plant.on_host("provision", "press")
+    (inside := plant.regions / "inside").mkdir()
+    (inside / "guest-press").hardlink_to(plant.regions / "guest-press")
+    for alias in plant.regions.parent.glob(f"{plant.regions.name}-*"):
+        alias.unlink()
+    outside, plant.regions = plant.regions, inside
+    plant.start_agent("press", "--transport", "lane")
+    plant.regions = outside
+    plant.wait_until("press", "SYNCED")
+    (outside / "guest-press").unlink()
+    wait_for(lambda: "no region" in cotime("status", "--regions", outside).stdout, 20, "row")
+    assert broken_on_host(plant) == [("vm", "press")]
+    plant.agents["press"].send_signal(signal.SIGKILL)
+    wait_for(lambda: "press" not in cotime("status", "--regions", outside).stdout, 20, "end of the row")
+
+
+def test_a_program_that_stays_on_a_lost_page_gets_a_warning(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    before = plant.in_guest("press", "now")["epoch"]
+    with plant.clock("press").open("rb"), open(f"{plant.clock('press')}.ceiling", "rb"):
+        plant.clock("press").unlink()
+        wait_for(plant.clock("press").exists, 20, "page")
+        wait_for(lambda: plant.in_guest("press", "status")["epoch"] != before, 20, "epoch")
+        plant.wait_until("press", "SYNCED")
+        assert ("application", "press") in links(plant.on_host("doctor"), "warning")
+        assert ("application",) in links(plant.in_guest("press", "doctor"), "warning")
+    wait_for(lambda: ("application",) not in links(plant.in_guest("press", "doctor"), "warning"), 20, "end")
