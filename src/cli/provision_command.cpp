@@ -9,7 +9,11 @@
 #include "cli/commands.h"
 #include "cli/region_paths.h"
 #include "cli/text.h"
+#include "monitor/heartbeat.h"
 #include "platform/held_folder.h"
+#include "platform/process_search.h"
+#include "regions/mapping_scan.h"
+#include "regions/ownership.h"
 #include "regions/replacement.h"
 #include "vm/alias.h"
 #include "vm/definition.h"
@@ -46,11 +50,41 @@ fs::path share(const fs::path& file, std::optional<gid_t> qemu_group) {
   return alias.value_or(file);
 }
 
-int remove_guest(const ProvisionArguments& arguments, const fs::path& region) {
-  if (const auto users = vm::users_of(region); !users.empty()) {
+// Applications keep only a mapping. So does the daemon, which lets go by itself.
+std::vector<pid_t> readers_of(const std::string& name, const fs::path& region) {
+  const regions::MappingScan scan({.folder = region.parent_path(), .guests = std::set{name}},
+                                  region.parent_path());
+  const auto look = [scan, file = platform::id_of(region)](pid_t process) {
+    const bool maps = std::ranges::count(scan.mapped_by(process, {}), file, &regions::Candidate::id) != 0;
+    return maps ? std::vector{process} : std::vector<pid_t>{};
+  };
+  auto readers = platform::search_processes<pid_t>(platform::processes_by_real_user(), SIZE_MAX, look).found;
+  std::erase(readers, regions::daemon_of(region.parent_path()));
+  return readers;
+}
+
+void require_unused(const std::string& name, const fs::path& region) {
+  auto users = vm::users_of(region);
+  if (users.empty()) users = readers_of(name, region);
+  if (!users.empty()) {
     throw BadInput(fmt::format("{} is in use by process {}. Shut that guest down first", region.string(),
                                fmt::join(users, ", ")));
   }
+  if (::geteuid() == 0) return;
+  // Other users' processes cannot be looked into.
+  if ((platform::facts_of(region).st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    throw BadInput(
+        fmt::format("other users can open {}, so only root can tell that it is not in use", region.string()));
+  if (!regions::has_magic<transport::GuestRegion>(regions::open_entry(region, platform::Access::kRead)) ||
+      regions::is_cut_short<transport::GuestRegion>(region))
+    return;
+  const auto mapping = regions::map_unchecked<transport::GuestRegion>(region, platform::Access::kRead);
+  if (monitor::Heartbeats{}.conditions({{name, &mapping.as<transport::GuestRegion>()}}).front().current())
+    throw BadInput(fmt::format("an agent reports in {}. Shut that guest down first", region.string()));
+}
+
+int remove_guest(const ProvisionArguments& arguments, const fs::path& region) {
+  require_unused(arguments.name, region);
   // First, since it may be root's.
   if (const auto alias = regions::libvirt_alias(region)) vm::clear_alias(*alias);
   regions::remove_region(region);

@@ -10,6 +10,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug, the_bug
 from prerequisites import require, require_root
 from rig import PREFIX, agent_command, cotime, daemon_command, run, wait_for
 
@@ -224,6 +225,48 @@ def test_the_hosts_hooks_reach_a_vm_whose_region_has_lost_its_name(host, change,
                    "sh", PREFIX / "bin/cotime-host", *flags, "--regions", host.regions)
         assert os.pread(region.fileno(), 4096, 0) != before
     assert "press: process" in told.stderr
+
+
+def remove_as_owner(host):
+    tool = shutil.copy(PREFIX / "bin/cotime", host.folder)
+    return subprocess.call([tool, "provision", "press", "--remove", "--regions", host.regions],
+                           **as_user(DAEMON))
+
+
+def provision_as_owner(host, *flags):
+    tool = shutil.copy(PREFIX / "bin/cotime", host.folder)
+    subprocess.check_call([tool, "provision", "press", *flags, "--regions", host.regions], **as_user(DAEMON))
+
+
+def test_a_region_that_an_application_only_maps_is_not_removed(host):
+    host.on_host("provision", "press")
+    reader = hold(host, 0, "import ctypes\n"
+                           f"file = os.open('{host.regions}/guest-press', os.O_RDONLY)\n"
+                           "ctypes.CDLL(None).mmap(None, 4096, 1, 1, file, ctypes.c_long(0))\nos.close(file)")
+    refusal = cotime("provision", "press", "--remove", "--regions", host.regions, expect=2)
+    assert f"process {reader.pid}" in refusal.stderr
+
+
+def test_the_owner_removes_no_region_that_a_group_can_open(host):
+    provision_as_owner(host)
+    assert remove_as_owner(host) == 0
+    provision_as_owner(host, "--group", "daemon")
+    assert remove_as_owner(host) == 2
+
+
+def test_nor_one_in_which_roots_agent_reports(host):
+    provision_as_owner(host)
+    host.start_daemon()
+    host.boot("press")
+    assert remove_as_owner(host) == 2
+
+
+@known_bug("remove-deletes-a-region-in-use")
+def test_nor_one_that_roots_idle_process_has_open(host):
+    provision_as_owner(host)
+    hold(host, 0, f"os.open('{host.regions}/guest-press', os.O_RDWR)")
+    with the_bug():
+        assert remove_as_owner(host) == 2
 
 
 def test_a_hung_mount_holds_up_no_removal(host):
