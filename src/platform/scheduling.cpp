@@ -33,12 +33,9 @@ void prepare_timing_thread(int cpu) {
   if (const int error = keep_on(::pthread_self(), {&cpu, 1})) note_shortfall(Shortfall::kPin, error);
 }
 
-// An isolated CPU is outside the inherited mask but may still be asked for, so the test is to ask.
 void require_cpu(int cpu) {
-  const std::vector<int> before = inherited_cores();
-  if (keep_on(::pthread_self(), {&cpu, 1}) != 0)
-    throw BadInput("CPU " + std::to_string(cpu) + " does not exist, or this process may not use it");
-  static_cast<void>(keep_on(::pthread_self(), before));
+  if (cpu >= ::sysconf(_SC_NPROCESSORS_CONF))
+    throw BadInput("CPU " + std::to_string(cpu) + " does not exist");
 }
 
 // CAP_SYS_NICE grants any priority, and RLIMIT_RTPRIO those up to itself. A cgroup may still refuse them.

@@ -15,7 +15,7 @@ namespace cotime::platform {
 // Asks for punctual wake-ups, and pins the calling thread unless `cpu` is negative.
 void prepare_timing_thread(int cpu);
 
-// Throws BadInput unless this process may run on that CPU.
+// Throws BadInput unless the machine has that CPU. It may be offline, or kept from this process for now.
 void require_cpu(int cpu);
 
 // The highest real-time priority, up to `wanted`, that this process may take. It is 0 if there is none.

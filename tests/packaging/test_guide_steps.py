@@ -23,6 +23,12 @@ def write(vm, path, *lines):
     vm.sh(f"mkdir -p $(dirname {path}); printf '%s\\n' {' '.join(map(json.dumps, lines))} >{path}")
 
 
+def reboot(vm):
+    """The image is in memory and would not outlast a reboot, so this does what one does."""
+    vm.sh("systemctl stop cotime-guest; rm -r /run/cotime /run/cotime-kept /run/systemd/system/cotime*; "
+          "systemctl daemon-reload; systemctl start cotime-guest")
+
+
 def await_bound(vm):
     def has_bound():
         reading, status = vm.attempt("systemctl -q is-active cotime-guest && cotime now --json 2>/dev/null")
@@ -72,6 +78,15 @@ def test_every_application_gets_the_kept_release_until_the_command_that_finishes
     assert releases() == {"True"}
 
 
+def test_an_installation_that_a_reboot_has_interrupted_keeps_no_mixed_release(vm):
+    install(vm, "old")
+    vm.sh("/usr/bin/dpkg --force-depends --unpack /new/cotime-guest_*")
+    reboot(vm)
+    install(vm, "new")
+    await_bound(vm)
+    assert vm.sh("python3 /etc/application.py").split()[-1] == "True"
+
+
 def test_after_the_way_back_a_controller_starts_and_a_moved_folder_is_written(vm):
     def saves():
         await_bound(vm)
@@ -89,11 +104,21 @@ def test_after_the_way_back_a_controller_starts_and_a_moved_folder_is_written(vm
     vm.sh(f"echo ReadWritePaths=/srv/time >>{STATE_LINES}")
     assert "cotime-wait.service" in install(vm, "old")
     vm.sh("systemctl start plc")
-    # The image is in memory and would not outlast a reboot, so this does what one does.
-    vm.sh("systemctl stop cotime-guest; rm -r /run/cotime /run/cotime-kept /run/systemd/system/cotime*; "
-          "systemctl daemon-reload; systemctl start cotime-guest")
+    reboot(vm)
     saves()
     vm.sh("systemctl start plc")
+
+
+def test_a_host_that_went_back_and_forward_has_its_deputy(start, tmp_path):
+    image = image_with_dpkg(tmp_path / "image", ("cotime-host", "cotime-tools", "libcotime0"))
+    host = Vm(start, image, tmp_path, memory="1024M")
+    write(host, "/usr/local/sbin/sync", "#!/bin/sh", "cat /etc/apparmor.d/local/abstractions/* >/run/flushed")
+    host.sh("chmod +x /usr/local/sbin/sync")
+    install(host, "new")
+    assert "cotime" in host.sh("cat /run/flushed")
+    install(host, "old")
+    install(host, "new")
+    assert "/run/cotime-source" in host.sh("cat /proc/net/unix")
 
 
 def test_a_restored_real_time_guest_shuts_down_after_the_removal(power_on, shared):

@@ -40,6 +40,7 @@ def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, t
         # More crashes than systemd tolerates by default.
         for _ in range(6):
             assert seconds_to_return(unit, "kill -KILL $pid", 0.5) < 0.4
+        assert seconds_to_return(unit, "kill -HUP $pid", 0.5) < 0.4
         assert seconds_to_return(unit, "kill -STOP $pid", 2.5) < 2.5
         assert seconds_to_return(unit, f"systemctl restart {unit}", 0) < 0.4
         assert vm.sh(f"ls -i {files}") == inodes
@@ -50,6 +51,16 @@ def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, t
     assert 2 <= int(vm.sh("journalctl -u cotime-host | grep -c nonsense")) <= 4
     assert vm.show("cotime-guest", "ActiveState") == "inactive", "a unit that was stopped stays so"
     vm.sh(": >/etc/cotime/host.toml; sleep 2; systemctl -q is-active cotime-host")
+
+
+def test_the_daemon_outlasts_its_cpu_and_its_vms_and_shares_its_settings(image, start, tmp_path):
+    vm = Vm(start, image, tmp_path, "-smp", "2")
+    vm.sh("cd /etc/cotime; echo 'cpu = 1' >host.toml; chgrp cotime host.toml; chmod 640 host.toml;"
+          "echo 0 >/sys/devices/system/cpu/cpu1/online; systemctl start cotime-host")
+    assert "virt-guest-shutdown.target" in vm.show("cotime-host", "Before")
+    vm.sh("systemctl start cotime-source")
+    look = "grep -w 'Groups:.*900' /proc/$(systemctl show -P MainPID cotime-source)/status"
+    wait_for(lambda: vm.attempt(look)[1] == 0, 30, "deputy in the group")
 
 
 def test_no_pause_of_the_vm_kills_the_agent(image, regions, start, tmp_path):

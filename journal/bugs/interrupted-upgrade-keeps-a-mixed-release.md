@@ -1,0 +1,14 @@
+# An upgrade that a power cut interrupted keeps a mixed release
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** The power went after the agent's package was unpacked. The second installation ended well, and still no application could open the clock.
+
+**Cause.** The next package's script went by its own old version, and kept what was installed: the new agent beside the old library.
+
+**Fix.** A release is kept only if the agent's package and the library's both have yet to cross. Otherwise the installation restarts the agent as usual.
+Between the boot and that second installation the packages are mixed, and dpkg says that they are not configured.
+
+**Where else.** A package that was forgotten, and upgraded after the finish, made the link again for the same reason.
+
+**Test.** `test_an_installation_that_a_reboot_has_interrupted_keeps_no_mixed_release`, in tests/packaging/test_guide_steps.py.
