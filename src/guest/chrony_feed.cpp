@@ -2,6 +2,7 @@
 
 #include <cotime.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/time.h>
 
@@ -87,6 +88,7 @@ class ChronyFeed final : public Service {
     // A guest stays SYNCED long after its daemon has died, but the host's clock is steered on unseen.
     if (Nanos{host.age_ns} > kPeriod)
       return {"waiting", "the daemon has not looked at the host's clock lately"};
+    if (has_unread_samples()) return {"failing", "chronyd is not reading", comparison};
     const auto micros = std::chrono::floor<std::chrono::microseconds>(comparison->system_time);
     const SockSample sample{.system_time = {.tv_sec = micros / 1s, .tv_usec = (micros % 1s).count()},
                             .offset_s = -std::chrono::duration<double>(comparison->offset).count(),
@@ -99,6 +101,13 @@ class ChronyFeed final : public Service {
               comparison};
     return {"feeding", follows ? "" : "the host's clock follows nothing, and chronyd cannot be told so",
             comparison};
+  }
+
+  // Its queue may have room for half a minute of them.
+  [[nodiscard]] bool has_unread_samples() {
+    const auto now = std::chrono::steady_clock::now();
+    if (int unread = 0; ::ioctl(socket_.get(), TIOCOUTQ, &unread) != 0 || unread == 0) all_read_ = now;
+    return now - all_read_ > 700ms;
   }
 
   // Addressed each time, so that a chronyd that starts late or restarts needs no reconnecting.
@@ -122,6 +131,7 @@ class ChronyFeed final : public Service {
 
   const Options& options_;
   std::optional<SocketAddress> address_ = SocketAddress::of(options_.chrony_socket.native());
+  std::chrono::steady_clock::time_point all_read_;
   std::optional<SocketAddress> free_running_ =
       SocketAddress::of(free_running_socket(options_.chrony_socket).native());
   platform::Descriptor socket_;

@@ -63,6 +63,7 @@ SystemClockModel::SystemClockModel(std::optional<double> steering_limit_ppm)
 void SystemClockModel::inherit(const records::Translation& last, platform::SystemClock::Setting setting) {
   translation_.steps = last.steps;
   translation_.breaches = last.breaches;
+  leap_in_doubt_ = (last.segment.flags & records::Segment::kLeapInDoubt) != 0;
   setting_ = setting;
 }
 
@@ -76,6 +77,7 @@ void SystemClockModel::note(platform::SystemClock::Setting setting) {
   // A leap second moves UTC alone, and a correction of the offset moves TAI alone.
   just_set_ = setting_ && !agrees(0s) && !agrees(setting.tai_offset - setting_->tai_offset);
   translation_.steps += just_set_ ? 1 : 0;
+  leap_in_doubt_ |= just_set_;
   setting_ = setting;
 }
 
@@ -95,6 +97,7 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
 
   if (may_be_either_side_of_a_leap(look, kernel)) return false;
   const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
+  const std::uint64_t doubt = doubt_of_leap(look);
   const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
   const OffsetAt point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
   const bool first = !last_;
@@ -122,6 +125,7 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
     static_cast<void>(extend_segment(point, hidden));  // Any two points lie on a line.
   }
   if (look.settable) segment.flags |= records::Segment::kSettable;
+  segment.flags = (segment.flags & ~records::Segment::kLeapInDoubt) | doubt;
   last_ = point;
   if (translation_.limit == SteeringLimit::kSuspended && at - kept_since_ >= hold_down_)
     translation_.limit = SteeringLimit::kInForce;
@@ -143,6 +147,11 @@ bool SystemClockModel::has_leapt(const Look& look) const {
   const Nanos steered = rounded_up(kKernelSteering * real(look.after - last_->at) + last_->error);
   const Nanos latest_unstepped = look.after.time_since_epoch() + last_->offset + steered;
   return std::min(look.utc + calendar_.leap, latest_unstepped) >= calendar_.instant();
+}
+
+std::uint64_t SystemClockModel::doubt_of_leap(const Look& look) {
+  leap_in_doubt_ = leap_in_doubt_ && calendar_.leap != 0s && !has_leapt(look);
+  return leap_in_doubt_ ? records::Segment::kLeapInDoubt : 0;
 }
 
 bool SystemClockModel::leap_is_due(const Look& look) const {

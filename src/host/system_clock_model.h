@@ -71,6 +71,7 @@ class SystemClockModel {
     double error = 0;
   };
 
+  [[nodiscard]] std::uint64_t doubt_of_leap(const Look& look);  // As a segment's flag.
   [[nodiscard]] bool leap_is_due(const Look& look) const;
   [[nodiscard]] bool may_be_either_side_of_a_leap(const Look& look, const KernelReport& kernel) const;
   [[nodiscard]] bool has_leapt(const Look& look) const;
@@ -90,6 +91,7 @@ class SystemClockModel {
   records::Calendar calendar_;
   HostTime passed_twice_{};  // Up to here, since the reference was set back.
   Nanos set_back_{};
+  bool leap_in_doubt_ = false;
   bool leap_cancelled_ = false;
   std::optional<OffsetAt> last_;
   std::optional<platform::SystemClock::Setting> setting_;

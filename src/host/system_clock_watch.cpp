@@ -140,6 +140,10 @@ void SystemClockWatch::publish(const PortTable& port_table) {
 void SystemClockWatch::tend() {
   const Nanos last_asked = std::exchange(asked_, read_clock(CLOCK_MONOTONIC));
   const auto discipline = clock_.discipline();
+  const Nanos since_boot = read_clock(CLOCK_BOOTTIME);
+  if (since_boot - read_clock(CLOCK_MONOTONIC) >
+      std::exchange(most_slept_, since_boot - asked_ + kLookPeriod))
+    time_daemon_.note_suspend();
   if (const auto answer = source_answers_->read()) time_daemon_.hear(answer->source);
   kernel_news_.write({time_daemon_.standing(discipline, read_clock(CLOCK_MONOTONIC) - last_asked),
                       calendar_of(discipline), may_leap_today(discipline) ? 1U : 0U});

@@ -56,7 +56,8 @@ class SystemClockWatch {
   transport::Checksummed<records::Translation> translation_{};
   records::Translation logged_;
   TimeDaemon time_daemon_;
-  Nanos asked_{};  // When tend() last began to ask the kernel.
+  Nanos most_slept_ = Nanos::max();  // Since the boot, as tend() last found.
+  Nanos asked_{};                    // When tend() last began to ask the kernel.
   std::shared_ptr<SourceAnswers> source_answers_ = std::make_shared<SourceAnswers>();
   SourceAnswer answer_;
   UtcDropoutCounter counter_;

@@ -1,5 +1,7 @@
 #include "host/time_daemon.h"
 
+#include <utility>
+
 namespace cotime::host {
 
 records::Standing TimeDaemon::standing(const platform::SystemClock::Discipline& discipline,
@@ -27,6 +29,9 @@ records::Standing TimeDaemon::standing(const platform::SystemClock::Discipline& 
     oldest_zero_ = possible;
     return {};
   }
+  const bool only_grown =
+      void_error_ && maximum >= *void_error_ && *void_error_ % kGrowthEachSecond == remainder;
+  void_error_ = std::exchange(slept_, false) || only_grown ? std::optional{maximum} : std::nullopt;
   oldest_zero_ = stated || discipline.state == TIME_ERROR ? 0s : oldest_word;
   if (discipline.state == TIME_ERROR || (estimate == kStartOfNtpd && remainder == kStartOfNtpd)) return {};
 
@@ -40,7 +45,7 @@ records::Standing TimeDaemon::standing(const platform::SystemClock::Discipline& 
       source_.state == records::SourceState::kLost || source_.state == records::SourceState::kUnreachable;
   if (!may_poll && adrift && source_.program == records::SourceProgram::kPtp4l) return {};
   if (oldest_word > kMissedWords * (may_poll ? kLongestNtpPoll : kPtpSyncInterval)) return {};
-  if (!stated) return {.synchronized = 1};
+  if (!stated || void_error_) return {.synchronized = 1};
   // The daemons round down to a microsecond.
   return {.synchronized = 1, .max_error = maximum + 1us, .estimated_error = estimate};
 }

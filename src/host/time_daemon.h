@@ -7,6 +7,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 
 #include "platform/system_clock.h"
 #include "records/translation.h"
@@ -18,12 +19,17 @@ class TimeDaemon {
   // Its answer to a question says more of what the kernel's figures mean.
   void hear(const records::TimeSource& source) { source_ = source; }
 
+  // The kernel adds nothing for a suspend, so a stated error is void until the time daemon states another.
+  void note_suspend() { slept_ = true; }
+
   // `since_last` is at least the time since the last call's `discipline` was read.
   [[nodiscard]] records::Standing standing(const platform::SystemClock::Discipline& discipline,
                                            Nanos since_last);
 
  private:
   records::TimeSource source_;
+  bool slept_ = false;
+  std::optional<std::chrono::microseconds> void_error_;  // As far as it has grown.
   // The most time that can have passed, at the last call, since a 0 was written that still stood then.
   std::chrono::seconds oldest_zero_ = std::chrono::days{1};
 };

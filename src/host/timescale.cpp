@@ -150,8 +150,12 @@ void TimescaleKeeper::keep() {
   } catch (const std::runtime_error&) {
     in_folder_.reset();  // The folder is gone or full, which the admission of guests reports.
   }
+  // It is written again before its sighting could hide a step of a second, or feign one.
+  const Nanos offset = record_.reference.time_since_epoch() - record_.before;
+  const auto renewal = static_cast<std::uint64_t>(offset / std::chrono::milliseconds{250} +
+                                                  (record_.before / std::chrono::minutes{10} << 40));
   // It needs no flush, since it is of no use after a reboot.
-  id_on_disk_.keep(record_.id, [folder = options_.state, record = record_] {
+  on_disk_.keep(record_.id + renewal, [folder = options_.state, record = record_] {
     store::create_durable_folder(folder);
     create_in(folder).as<TimescaleFile>().write(record);
   });

@@ -72,7 +72,7 @@ class TimescaleKeeper {
   TimescaleRecord record_;
   Continuity continuity_;
   std::optional<platform::Mapping> in_folder_;
-  platform::DiskCopy<std::uint64_t> id_on_disk_;
+  platform::DiskCopy<std::uint64_t> on_disk_;
 };
 
 }  // namespace cotime::host

@@ -20,8 +20,10 @@ Int128 off_scale(Scale scale, const Calendar& calendar, Int128 time) {
   return std::max<Int128>(time + calendar.leap.count() * kSecond, calendar.instant().count());
 }
 
-// True if a month ends before `utc` whose leap second, if it has one, may not have been announced yet.
-bool may_leap_unannounced(const Segment& segment, std::int64_t utc) {
+// True if a month ends before `utc` whose leap second, if it has one, may not have been announced yet, or may
+// not come.
+bool leap_is_unknown(const Segment& segment, std::int64_t utc) {
+  if ((segment.flags & Segment::kLeapInDoubt) != 0 && utc >= segment.calendar.instant().count()) return true;
   const Int128 known = std::max<Int128>(even_time(segment, segment.until) + kLeastLeapNotice.count(),
                                         segment.calendar.leap_at.count());
   if (utc <= known) return false;
@@ -129,7 +131,7 @@ int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, co
   // The line is off by so much at the true moment, which is itself that uncertain.
   const HostTime moment = host_time(static_cast<std::int64_t>(time));
   const double slowest = 1 - std::abs(segment.rate) - segment.rate_error;
-  const bool may_leap = scale_ == Scale::kUtc && may_leap_unannounced(open_.segment, time_ns);
+  const bool may_leap = scale_ == Scale::kUtc && leap_is_unknown(open_.segment, time_ns);
   // The result is in the epoch of `now`, and a private one need not be on this timescale.
   const bool comparable = names_timescale(now.epoch, open_.segment.timescale);
   const double error =

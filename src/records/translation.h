@@ -55,6 +55,8 @@ struct Segment {
   // Bit 0 stays clear: to a library of release 0.4.0 it would give bounds across an outage.
   static constexpr std::uint64_t kFirst = 2;     // Of its daemon, which knew nothing of the time before.
   static constexpr std::uint64_t kSettable = 4;  // Its reference can be set back.
+  // The clock was stepped after the calendar's leap was announced, so the kernel may have forgotten it.
+  static constexpr std::uint64_t kLeapInDoubt = 8;
 };
 static_assert(sizeof(Segment) == 120);
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -114,6 +115,23 @@ TEST_F(Bridged, AStampFromBetweenStepsThatCancelDoesNotPassForAnOldOne) {
   stamp = kernel.moment();
   kernel.step(5ms);
   EXPECT_TRUE(distrusted(from(stamp)));
+}
+
+TEST_F(Bridged, NorDoesOneFromTheFuturePassForALaterOne) {
+  batch();
+  kernel.step(5ms);
+  const Steered::Moment early = kernel.moment();
+  kernel.step(-5ms);
+  for (int turn = 0; turn < 10; ++turn) batch();
+  cotime_reading reading{};
+  bridge.from_kernel({&early.kernel, 1}, &reading);
+  known_bug("bridge-cannot-see-between-steps", std::abs(reading.time_ns - early.truth) <= reading.error_ns);
+}
+
+TEST_F(Bridged, TimesFromBeforeItsFirstPairHaveABoundAfterAStepBack) {
+  batch([&] { kernel.step(-1h); });
+  for (int turn = 0; turn < 10; ++turn) batch();
+  known_bug("bridge-is-blind-after-a-step-back", !distrusted(batch()));
 }
 
 TEST_F(Bridged, TimesThatComeTwiceHaveNoBound) {

@@ -93,6 +93,15 @@ def test_chronyd_gets_a_sample_after_each_restart_of_the_daemon(plant):
         wait_for(lambda: len(raw_offsets(plant)) > samples, 20, "sample after the outage")
 
 
+def test_a_sample_that_stays_unread_fails_the_feed_though_the_queue_has_room(plant):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as hung:
+        hung.bind(str(plant.folder / "feed.sock"))
+        start_other_host(plant)
+        wait_for(lambda: feed(plant)["detail"] == "chronyd is not reading", 20, "failing feed")
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as other:
+            assert other.sendto(b"x", socket.MSG_DONTWAIT, hung.getsockname()) == 1
+
+
 def start_shipped_chronyd(plant, *left_out):
     shipped = (SOURCE / "packaging/chrony/chrony.conf").read_text().replace("/run/", f"{plant.folder}/")
     start_chronyd(plant, "\n".join(line for line in shipped.splitlines() if not line.startswith(left_out)))

@@ -5,6 +5,7 @@
 
 #include "store/machine.h"
 #include "support/known_bug.h"
+#include "support/known_bug.h"
 
 namespace cotime::store {
 namespace {
@@ -152,6 +153,19 @@ TEST_F(History, NorDoThoseThatAnEarlierDaemonStoredWithoutTheirDates) {
   LocalStore earlier{machine.host_state};
   put(earlier, failed);
   expect_a_save_to_outlast_the_return_of(machine.host_state);
+}
+
+TEST_F(History, ASaveOfAnEarlierReleaseOutlastsAFailedOneOfThis) {
+  const Record first = machine.save();
+  machine.boot(kHost);
+  machine.settle();
+  machine.replica.reset();
+  fail_to_save(1);
+  const Record saved = sample(Machine::kRegion, first.version + 1);
+  LocalStore earlier{machine.host_state};
+  ASSERT_EQ(put(earlier, saved).health, Health::kFine);
+  machine.boot(kHost);
+  known_bug("earlier-agents-save-is-outranked", shown().calibration == saved.calibration);
 }
 
 TEST_F(History, AFailedSaveIsNotShownAfterARestart) {

@@ -14,6 +14,7 @@
 #include "regions/regions.h"
 #include "rounds/timetable.h"
 #include "store/samples.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace cotime {
@@ -232,6 +233,18 @@ TEST_F(Services, ARecordThatTurnsUpAfterAFailedSaveIsStillTakenIn) {
   afflict(host_state(), {});
   ASSERT_TRUE(eventually([&] { return !adopted().empty(); }));
   EXPECT_THAT(adopted(), ElementsAre(kLearned));
+}
+
+TEST_F(Services, TheLossOfBothCopiesIsReported) {
+  save();
+  stop_agent();
+  stop_daemon();
+  empty_the_mailboxes();
+  disk::wipe(guest_state());
+  disk::wipe(host_state());
+  start_daemon();
+  start_agent();
+  known_bug("both-copies-lost-unreported", show() != nullptr);
 }
 
 TEST_F(Services, NoRecordIsDeniedWhileACopyCannotBeRead) {

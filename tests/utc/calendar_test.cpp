@@ -1,6 +1,7 @@
 // Leap seconds, the TAI offset, and the kernel's report of both.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "utc/rig.h"
 
 namespace cotime::utc {
@@ -50,6 +51,25 @@ TEST_P(Leap, ARepeatedSecondGivesTheFirstAndADeletedOneItsMoment) {
     ASSERT_NEAR(rig.back(midnight - 500ms).time_ns, expected.count(), 300);
     ASSERT_NEAR(rig.back(rig.truth.utc(3100ms)).time_ns, Nanos{3100ms}.count(), 300);
   });
+}
+
+TEST_P(Leap, BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped) {
+  for (const bool stepped : {false, true}) {
+    Rig day(kDeclared + event(stepped ? "at = 2\nstep_ns = 1000000" : "at = 2\nrate_ppm = 0") +
+            event(GetParam() > 0 ? "at = 20\nleap = 'insert'" : "at = 20\nleap = 'delete'"));
+    const Nanos midnight = day.truth.calendar(3s).leap_at;
+    day.run_until(18s);
+    EXPECT_LT(day.back(midnight - 1500ms).error_ns, 10'000);
+    EXPECT_EQ(day.back(midnight + 200ms).error_ns == COTIME_UNBOUNDED, stepped);
+  }
+}
+
+// Nobody announces a step, so only the daemon's next look can show it.
+TEST(Step, LeavesNoWrongTranslationBeforeTheNextLook) {
+  Rig rig(kDeclared + event("at = 5.001\nstep_ns = 1000000"));
+  rig.run_until(5s);
+  known_bug("translation-lags-a-step", rig.miss(5005ms) <= rig.translate(5005ms).error_ns);
+  EXPECT_EQ(rig.translate(5021ms).error_ns, COTIME_UNBOUNDED);
 }
 
 TEST(InsertedLeap, ARestartOrAnAlarmInItNeverGivesTheSecondMoment) {

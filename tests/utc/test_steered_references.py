@@ -3,7 +3,7 @@
 import time
 
 from rig import wait_for
-from test_restarts import RAMP_FROM, SLEW_FROM, Host, raw_ns
+from test_restarts import RAMP_FROM, SLEW_FROM, STEP, Host, raw_ns
 
 
 def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
@@ -21,3 +21,16 @@ def test_a_slew_of_the_system_clock_leaves_a_ptp_device_its_timescale(plant):
     time.sleep(4)
     after = plant.in_guest("press", "now")
     assert (after["epoch"], after["disruptions"]) == (before["epoch"], before["disruptions"])
+
+
+def test_the_disks_record_of_the_timescale_follows_small_steps(plant):
+    host = Host(plant, "tai")
+    epoch = plant.in_guest("press", "now")["epoch"]
+    for _ in range(2):
+        host.upsets[STEP] += 600_000_000
+        time.sleep(2)
+    plant.kill(plant.daemon)
+    (plant.regions / "timescale").unlink()
+    host.start()
+    plant.boot("lathe")
+    assert plant.in_guest("lathe", "now")["epoch"] == epoch

@@ -78,6 +78,14 @@ TEST_F(TimeDaemonsWord, OfAChronydThatRoundsItsErrorToZeroLastsWhileItFollows) {
   EXPECT_TRUE(follows_nothing(after(1s)));
 }
 
+TEST_F(TimeDaemonsWord, StatesNoErrorFromBeforeASuspend) {
+  write(27, 3);
+  daemon.note_suspend();
+  for (int second = 0; second < 5; ++second) EXPECT_TRUE(states_no_error(after(1s)));
+  write(31, 3);
+  EXPECT_EQ(after(0s).max_error, 32us);
+}
+
 TEST(Standing, GrowsWithItsAgeAndRunsOutOnceNoDaemonLooks) {
   const records::Translation last{.standing = {1, 27us, 3us}};
   EXPECT_EQ(clock::standing_at(last, HostTime{2s}).max_error_ns, 1'027'000);
