@@ -62,6 +62,7 @@ class CalibrationKeeper final : public Service {
     exchange();
     if (context_.is_adopting()) return;  // The report has yet to keep the stored asymmetry.
     const records::GuestReport report = context_.report();
+    automatic_.note_disruptions(report.disruptions, Steady::now());
     const bool due = !saving_ && reconciler_.heard_both() && measured_here(report) &&
                      Steady::now() >= arrived_ + boot_of_all_ &&
                      automatic_.due(report, stored_calibration(), Steady::now());
@@ -87,8 +88,10 @@ class CalibrationKeeper final : public Service {
   void keep_own_copy(store::Disk& disk) {
     const auto first_check = Steady::now() + kQuietCheck;
     for (store::LocalStore local{context_.options.state};;) {
-      if (!disk.visit([&] { local.load(); })) return;
+      bool loaded = false;
+      if (!disk.visit([&] { loaded = local.load(); })) return;
       Lock lock{mutex_};
+      reconciler_.note_own_disk_unread(!loaded);
       reconciler_.observe_own_disk(local.ledger(), std::nullopt);
       exchange();
       const std::vector<Record> wanted = reconciler_.for_own_disk();

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdlib>
 #include <optional>
+#include <utility>
 
 #include "base/calibration.h"
 #include "clock/clock_model.h"
@@ -64,6 +65,11 @@ class AutomaticSaves {
     return due;
   }
 
+  // The reference may have had another rate before a disruption, and what was saved then must not stay long.
+  void note_disruptions(std::uint64_t count, Time now) {
+    if (std::exchange(disruptions_, count) != count) not_before_ = std::min(not_before_, now + kFirstGap);
+  }
+
   // Call it after any save, asked for or not.
   void saved(Time now) {
     not_before_ = now + gap_;
@@ -73,11 +79,13 @@ class AutomaticSaves {
  private:
   static constexpr std::chrono::seconds kLeastEvidence{2};
   static constexpr std::chrono::milliseconds kCpuTimeOfASave{10};
+  static constexpr std::chrono::seconds kFirstGap{8};
   static constexpr std::chrono::seconds kLongestGap{600};
   static constexpr double kChangePpb = 100;  // A tenth of the SYNCED limit in a second.
   static constexpr std::int64_t kChangeNs = 25;
 
-  std::chrono::seconds gap_{8};
+  std::uint64_t disruptions_ = 0;
+  std::chrono::seconds gap_ = kFirstGap;
   Time not_before_{};
   std::optional<Time> turn_;
 };

@@ -73,6 +73,14 @@ ReferenceWatch::ReferenceWatch(const Options& options, const Reference& referenc
   proof_.inherit(evidence_.proved.at, evidence_.proved.offset, evidence_.proved.frequency);
   last_check_ = evidence_.proved.at;
   origin_ = evidence_.origin;
+  served_rates_ = evidence_.proved.frequency;
+}
+
+// A slew is steady too, but it must end, and would then make every bound false once more.
+bool ReferenceWatch::settled() const {
+  constexpr Nanos kLastingRate = std::chrono::seconds{10};
+  const bool is_back = !served_rates_.intersect(proof_.latest().frequency).empty();
+  return last_check_ > last_trouble_ + (is_back ? kHoldDown : kLastingRate);
 }
 
 ReferenceStanding::Word ReferenceWatch::check() {
@@ -97,9 +105,11 @@ ReferenceStanding::Word ReferenceWatch::check() {
   if (found == ReferenceState::kFine) {
     const bool over = !word.fine() && word.alarm_owed == 0 && settled() && looks >= looks_needed_;
     if (over) standing_.word_.compare_exchange_strong(word, {.troubles = word.troubles});
-    if (reference_.steered() && word.fine() && settled())
+    if (reference_.steered() && word.fine() && settled()) {
+      served_rates_ = proof_.latest().frequency;
       news.notes->reference.write(
           {reference_.timescale(), reference, evidence_.tick_scale, origin_, proof_.latest()});
+    }
     return word;  // After a hold-down, the next check is the first to serve.
   }
 

@@ -78,8 +78,8 @@ class ReferenceWatch {
   [[nodiscard]] ReferenceStanding::Word check();
 
   // False for a hold-down after this watch learned of a trouble. Its proof began again then, and vouches for
-  // nothing before.
-  [[nodiscard]] bool settled() const { return last_check_ - last_trouble_ > kHoldDown; }
+  // nothing before. A steered reference must also be back at its rate, or have kept the new one for long.
+  [[nodiscard]] bool settled() const;
 
  private:
   [[nodiscard]] records::ReferenceState judge(RawTime before, HostTime reference, RawTime after);
@@ -91,6 +91,7 @@ class ReferenceWatch {
   ReferenceEvidence evidence_;
   HostCounter counter_;
   sync::Proof proof_;
+  sync::Interval served_rates_{-1, 1};  // What the limit allowed when the reference was last served.
   RawTime last_check_ = RawTime::min();
   std::uint32_t troubles_seen_ = 0;
   std::uint64_t looks_needed_ = 0;

@@ -26,14 +26,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// As after a restore by another user.
-bool may_only_read(const fs::path& file) {
-  const auto refused = [](const fs::path& path) {
-    return ::faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0 && errno != ENOENT;
-  };
-  return refused(file) || refused(Database::log_of(file)) || refused(file.parent_path());
-}
-
 void check(sqlite3* database, int code) {
   if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) return;
   if (const fs::path file = sqlite3_db_filename(database, "main"); may_only_read(file))
@@ -91,6 +83,13 @@ void flush_folder(const fs::path& folder) {
 }
 
 }  // namespace
+
+bool may_only_read(const fs::path& file) {
+  const auto refused = [](const fs::path& path) {
+    return ::faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0 && errno != ENOENT;
+  };
+  return refused(file) || refused(Database::log_of(file)) || refused(file.parent_path());
+}
 
 // The kernel grants a lease only on a file that nobody has open for writing, and only to its owner.
 bool is_being_written(const fs::path& file) {

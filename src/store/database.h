@@ -93,4 +93,7 @@ class Database {
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
 };
 
+// As on a read-only disk, or after a restore by another user.
+[[nodiscard]] bool may_only_read(const std::filesystem::path& file);
+
 }  // namespace cotime::store

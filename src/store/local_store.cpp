@@ -150,7 +150,8 @@ bool LocalStore::load() {
     if (fs::is_directory(folder_)) {
       in_folder([this] {
         const Deposits deposits = find_deposits(file_.parent_path());
-        ledger_ = Ledger{whole_folder(deposits, read())};
+        // SQLite cannot lay a log over a file that it may not write, but each can be read alone.
+        ledger_ = Ledger{whole_folder(deposits, may_only_read(file_) ? Contents{} : read())};
       });
     }
     loaded_ = true;

@@ -101,7 +101,8 @@ void Reconciler::reconcile() {
   // The host wins a tie: it never takes a second record of one rank, so only its own can be acknowledged.
   const bool was_tentative = newest_.tentative();
   if (receipt_ && (learn(receipt_->record, true) || was_tentative != newest_.tentative())) {
-    const char* const lack = own_->all().empty() ? "missing" : "another guest's";
+    const char* const none = own_unread_ ? "unreadable" : "missing";
+    const char* const lack = own_->all().empty() ? none : "another guest's";
     notes_.push_back(fmt::format("the guest's copy was {}; caught up to version {} from the host's",
                                  own.version > 0 ? fmt::format("at version {}", own.version) : lack,
                                  newest_.version));

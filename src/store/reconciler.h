@@ -27,6 +27,7 @@ class Reconciler {
   // from a durable record.
   void locate(std::uint64_t region, std::uint64_t host, const std::optional<Offer>& earlier = {});
   void observe_own_disk(const Ledger& ledger, const std::optional<SyncResult>& result);
+  void note_own_disk_unread(bool unread) { own_unread_ = unread; }  // Its ledger is then empty.
 
   // The receipt in the mailbox. One left for an earlier agent counts only while the daemon is silent.
   void observe_host(const Receipt& receipt, bool daemon_silent);
@@ -82,6 +83,7 @@ class Reconciler {
   Record newest_;
   Record durable_;
   std::vector<Record> drafts_;  // Since both copies last had the newest record.
+  bool own_unread_ = false;
   bool has_drafted_ = false;
   Offer earlier_offer_;
   std::vector<std::string> notes_;

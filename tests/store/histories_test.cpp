@@ -5,7 +5,6 @@
 
 #include "store/machine.h"
 #include "support/known_bug.h"
-#include "support/known_bug.h"
 
 namespace cotime::store {
 namespace {

@@ -329,6 +329,16 @@ TEST(AutomaticSaves, NeedEvidenceAndAChangeAndGrowRare) {
   EXPECT_NEAR(saves, 150, 2);
 }
 
+TEST(AutomaticSaves, ComeSoonAfterADisruption) {
+  guest::AutomaticSaves policy;
+  const guest::AutomaticSaves::Time now{1h};
+  for (int save = 0; save < 10; ++save) policy.saved(now);
+  policy.note_disruptions(0, now);
+  EXPECT_FALSE(policy.due(synced_for(3s), Calibration{}, now + 9s));
+  policy.note_disruptions(1, now);
+  EXPECT_TRUE(policy.due(synced_for(3s), Calibration{}, now + 9s));
+}
+
 TEST(AutomaticSaves, OfACrowdAllComeButNotTogether) {
   std::vector<guest::AutomaticSaves> guests(1000);
   std::set<std::size_t> saved;

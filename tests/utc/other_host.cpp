@@ -38,9 +38,10 @@ std::optional<Line> line_in(const char* variable) {
 
 struct Upsets {
   std::atomic<std::int64_t> step_ns;  // Of the system clock.
-  // These two are times of the raw clock, or 0 for never.
-  std::atomic<std::int64_t> ramp_from;  // The system clock's rate then rises by 0.09 ppm a second.
-  std::atomic<std::int64_t> slew_from;  // CLOCK_MONOTONIC and CLOCK_BOOTTIME then gain 2 s in 4.
+  // The rest are times of the raw clock, or 0 for never.
+  std::atomic<std::int64_t> ramp_from;   // The system clock's rate then rises by 0.09 ppm a second.
+  std::atomic<std::int64_t> slew_from;   // CLOCK_MONOTONIC and CLOCK_BOOTTIME then gain 2 s in 4.
+  std::atomic<std::int64_t> haste_from;  // The system clock then gains 12 ms in 4 s.
 };
 
 const Upsets* map_upsets() {
@@ -60,7 +61,8 @@ std::int64_t upset_of(clockid_t clock, std::int64_t raw) {
     return std::min(since(kUpsets->slew_from) / 2, 2 * kSecond);
   if (clock != CLOCK_REALTIME && clock != CLOCK_TAI) return 0;
   const double seconds = static_cast<double>(since(kUpsets->ramp_from)) / kSecond;
-  return kUpsets->step_ns + static_cast<std::int64_t>(45 * seconds * seconds);
+  return kUpsets->step_ns + std::min(since(kUpsets->haste_from), 4 * kSecond) * 3 / 1000 +
+         static_cast<std::int64_t>(45 * seconds * seconds);
 }
 
 }  // namespace

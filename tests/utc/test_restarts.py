@@ -12,7 +12,7 @@ from rig import PREFIX, WITH_BINDING, run, wait_for
 from test_source import host_clock, wait_for_metrics
 
 SECOND, UNBOUNDED = 10**9, 2**63 - 1
-STEP, RAMP_FROM, SLEW_FROM = range(3)
+STEP, RAMP_FROM, SLEW_FROM, HASTE_FROM = range(4)
 
 
 def raw_ns():
@@ -25,7 +25,7 @@ class Host:
     def __init__(self, plant, reference, limit_ppm=1):
         self.limit_ppm, self.log = limit_ppm, plant.folder / "log"
         self.plant, self.reference, self.address = plant, reference, plant.free_address()
-        (plant.folder / "upsets").write_bytes(bytes(24))
+        (plant.folder / "upsets").write_bytes(bytes(32))
         with (plant.folder / "upsets").open("r+b") as file:
             self.upsets = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
         self.offset = 1_909_051_200 * SECOND - raw_ns()

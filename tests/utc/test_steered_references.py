@@ -3,7 +3,7 @@
 import time
 
 from rig import wait_for
-from test_restarts import RAMP_FROM, SLEW_FROM, STEP, Host, raw_ns
+from test_restarts import HASTE_FROM, RAMP_FROM, SLEW_FROM, STEP, Host, raw_ns
 
 
 def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
@@ -12,6 +12,15 @@ def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
     assert host.metric("reference_alarms_total") == 0
     host.upsets[RAMP_FROM] = raw_ns()
     wait_for(lambda: host.metric("reference_alarms_total"), 20, "the alarm")
+
+
+def test_a_reference_is_not_served_in_the_middle_of_a_slew_that_breaks_its_limit(plant):
+    host = Host(plant, "tai")
+    time.sleep(0.5)  # For the daemon to have proved the rate.
+    host.upsets[HASTE_FROM] = began = raw_ns()
+    wait_for(lambda: plant.in_guest("press", "now")["status"] != "SYNCED", 20, "the alarm")
+    plant.wait_until("press", "SYNCED")
+    assert 4e9 < raw_ns() - began < 10e9
 
 
 def test_a_slew_of_the_system_clock_leaves_a_ptp_device_its_timescale(plant):
