@@ -67,8 +67,9 @@ struct DaemonNotes {
   Note<records::SourceProgram> time_daemon;
 };
 
-// Blank ones take the place of any from another boot. If the folder has no room, they are only in memory.
-[[nodiscard]] std::shared_ptr<DaemonNotes> open_notes(const std::filesystem::path& folder,
-                                                      std::uint64_t boot);
+// Blank ones take the place of any that are stale or from another boot. If the folder has no room, they are
+// only in memory.
+[[nodiscard]] std::shared_ptr<DaemonNotes> open_notes(const std::filesystem::path& folder, std::uint64_t boot,
+                                                      bool stale);
 
 }  // namespace cotime::host

@@ -9,6 +9,7 @@
 
 #include "base/kernel_clocks.h"
 #include "base/random.h"
+#include "platform/file_facts.h"
 #include "platform/machine.h"
 #include "regions/allow_list.h"
 #include "regions/entries.h"
@@ -23,6 +24,8 @@ using platform::Access;
 using TimescaleFile = transport::Checksummed<TimescaleRecord>;
 
 constexpr const char* kFile = "timescale";
+// Each daemon makes the file anew, so its size tells whether the last one kept notes. Any others are stale.
+constexpr std::size_t kSizeWithNotes = sizeof(TimescaleFile) + 8;
 
 // A guest slews over a step of up to this much.
 constexpr double kLongestStepNs = 1e9;
@@ -58,7 +61,7 @@ std::optional<TimescaleRecord> read_from_disk(const fs::path& folder) {
 
 platform::Mapping create_in(const fs::path& folder) {
   regions::remove_entry(folder / kFile);
-  regions::create_entry(folder / kFile, {}, sizeof(TimescaleFile), 0644);
+  regions::create_entry(folder / kFile, {}, kSizeWithNotes, 0644);
   return map_in(folder, Access::kWrite);
 }
 
@@ -110,7 +113,8 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
   Reference::News& news = reference.news();
-  news.notes = open_notes(options.regions, record_.boot);
+  const bool stale = recent && platform::facts_of(options.regions / kFile).st_size != kSizeWithNotes;
+  news.notes = open_notes(options.regions, record_.boot, stale);
   if (goes_on && reference.settable()) {
     const double most =
         real(record_.after - earlier->before) * (1 + (options.steering_limit_ppm + kWitnessPpm) * 1e-6);

@@ -111,3 +111,13 @@ def test_a_dropout_keeps_its_length_and_ages_when_the_reference_is_changed_or_se
     lengths = wait_for(lambda: re.findall(r"for ([\d.]+) s: utc_daemon_down", host.log.read_text()),
                        20, "the line for it")
     assert 0 < float(lengths[0]) < 60
+
+
+def test_notes_that_a_daemon_has_run_without_are_not_believed(plant):
+    """Release 0.6.0 keeps none, and leaves a shorter record of the timescale."""
+    host = Host(plant, "raw")
+    plant.kill(plant.daemon)
+    host.upsets[STEP] = SECOND
+    os.truncate(plant.regions / "timescale", 128)
+    host.start()
+    assert host.metric("clock_steps_total") == 0
