@@ -27,5 +27,21 @@ So the next agent sees the same in both, for ever. It must either call the late 
 In a VM the kernel's boot id shows that there was no boot. The agent then takes the second course, if its lock or the region's claim is left. A process does so if its lock is left.
 For a process, an empty folder is also how each new container starts, and the logs already count that as a boot. There it takes the first course, or a restarted container would be unknown until its host booted.
 
+## Narrowed
+
+The tester of histories showed that the proof assumes more than the code did. With the folder lost and the region **kept**, both audits said good for 3 s in which none of 2,152 readings was SYNCED. The region's claim showed all along that the clock had been set in this boot.
+
+The claim now also names the agent's container, by its PID namespace and the start of that namespace's first process. An agent that finds its own boot and container there takes the second course.
+
+| option that lost, on paper | why |
+|---|---|
+| Go by the claim's boot alone | A container shares its host's boot id and keeps its region, so each restart of one would leave it unknown for life |
+| Go by the note in the state folder too | A process guest that is shut down and launched again has just that: a new region, an empty folder and its old disk |
+
+**Cost.** A guest of plain processes that is "rebooted" by deleting only its clock's files is now unknown, until `PATH.old-*` is deleted. Remove its region too, as a shutdown does.
+
+**Still open** if the region is lost too, or the agent's container is new while applications outside it live on. The proof above covers the first.
+`test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good`, in tests/events/test_old_handles.py, passes with the region kept, and is expected to fail with it lost.
+
 **Tests.** `test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good` has five kinds of loss, each with a restart of the agent.
 The random faults no longer excuse the reading that follows, and have a second application that reads every 0.7 s.

@@ -105,6 +105,7 @@ struct GuestHistory {
   Claims claims;
   Periods stays;
   Periods before_rolls;
+  bool left_before_rolls = false;  // Or may have, and no daemon noticed at the time.
 };
 
 GuestHistory history_of(const std::string& guest, const fs::path& log, const fs::path& region,
@@ -141,6 +142,12 @@ GuestHistory history_of(const std::string& guest, const fs::path& log, const fs:
     if (incident.key.is_dropout) next_began = incident.began_utc;
   }
   std::ranges::reverse(history.events);
+  const bool is_logged =
+      !incidents.empty() && is_absence(incidents.back().cause) && incidents.back().key.number > 0;
+  history.left_before_rolls = (region.empty() || has_left) && !is_logged && !history.before_rolls.empty() &&
+                              std::ranges::none_of(record, [](const Stretch& one) {
+                                return one.kind == Stretch::Kind::kSynced && one.tag != 0;
+                              });
   history.stays = !region.empty() && !has_left ? Periods{Period{}} : stays_of(history.claims);
   return history;
 }
@@ -157,6 +164,22 @@ void for_each_index(std::size_t count, const std::function<void(std::size_t)>& w
     others.push_back(std::async(take_turns));
   take_turns();
   for (auto& other : others) other.get();
+}
+
+// Release 0.6.0 logged no end for the guests of a host that lost power. All its records then break off.
+void end_stays_at_a_break(std::vector<GuestHistory>& histories, const Periods& recorded) {
+  constexpr Nanos kShortestBreak = 10 * kDatingError;
+  for (GuestHistory& guest : histories) {
+    if (!guest.left_before_rolls) continue;
+    Nanos seen = Nanos::min();
+    for (const Claim& claim : guest.claims) {
+      if (claim.rank > Claim::Rank::kLost) seen = std::max(seen, claim.period.until);
+    }
+    const auto last = std::ranges::adjacent_find(recorded, [&](const Period& one, const Period& next) {
+      return next.since > seen && Int128{next.since.count()} - one.until.count() > kShortestBreak.count();
+    });
+    if (last != recorded.end()) guest.stays = without(guest.stays, {{last[1].since}});
+  }
 }
 
 // The regions show by themselves that nobody has come or gone since the daemon last wrote.
@@ -189,10 +212,13 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
   History all;
   std::vector<Periods> stays;
   Periods before_rolls;
+  for (const GuestHistory& history : histories)
+    std::ranges::copy(merged(history.before_rolls), std::back_inserter(before_rolls));
+  before_rolls = merged(std::move(before_rolls));
+  end_stays_at_a_break(histories, before_rolls);
   for (std::size_t i = 0; i < guests.size(); ++i) {
     GuestHistory& history = histories[i];
     std::ranges::move(history.events, std::back_inserter(all.events));
-    std::ranges::copy(merged(std::move(history.before_rolls)), std::back_inserter(before_rolls));
     // The host is not asked about a guest that was away all the time, unless by its name.
     if (guest.empty() && !overlaps(history.stays, question.period)) continue;
     all.claims[guests[i]] = std::move(history.claims);

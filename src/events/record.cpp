@@ -175,7 +175,9 @@ class Extension {
       cause = account_.open_dropout.value_or(cause);
     }
     add(kDoubted, cause.reason, since, std::max(since, until));
-    if (!has_passes_) add(kPassBegins, Reason::kNone, last_.reached + offset_, account_.now + offset_);
+    if (has_passes_) return;
+    add(kPassEnds, Reason::kNone, since, until);
+    add(kPassBegins, Reason::kNone, last_.reached + offset_, account_.now + offset_);
   }
 
   // The published clock was SYNCED. That is good where all handles were on it, and an exchange confirmed it.
@@ -252,6 +254,10 @@ std::optional<Stretch> take_look(std::vector<Stretch>& stretches) {
   const Stretch look = stretches.back();
   stretches.pop_back();
   return is_sane(look.period.since) && is_sane(look.period.until) ? std::optional{look} : std::nullopt;
+}
+
+bool is_of_boot(const std::optional<Stretch>& look, const Boot& boot) {
+  return look && boot.id != 0 && look->counts.run == boot.id;
 }
 
 // From one boot to another, only a step back to before the last look shows.
@@ -360,8 +366,13 @@ bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& a
   const auto gist = [](const Sighting& of) {
     const Counts counts = of.account ? of.account->counts : Counts{};
     const bool proves_any = of.account && of.account->confirmed > of.account->synced_from;
-    return std::tuple{proves_any, counts.run, counts.wrong_stretches,
-                      of.outside, of.dropout, of.roll ? of.roll->guests : 0};
+    return std::tuple{proves_any,
+                      of.has_left,
+                      counts.run,
+                      counts.wrong_stretches,
+                      of.outside,
+                      of.dropout,
+                      of.roll ? of.roll->guests : 0};
   };
   return gist(before) == gist(one) && gist(one) == gist(after) &&
          std::chrono::abs(after.boot.utc - before.boot.utc) <= kLeastStep &&
@@ -372,10 +383,11 @@ bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& a
 void extend(std::vector<Stretch>& stretches, const Sighting& sighting) {
   if (sighting.roll) return add_roll(stretches, *sighting.roll);
   std::optional<Stretch> look = take_look(stretches);
-  const bool has_passes = look && look->counts.run == sighting.boot.id;
+  const bool has_passes = is_of_boot(look, sighting.boot);
   if (sighting.boot.id != 0) look = next_look(stretches, look, sighting);
   if (sighting.account) add_account(stretches, *sighting.account, sighting.utc, look, has_passes);
   if (sighting.outside != Reason::kNone) add_outside(stretches, sighting);
+  if (look && sighting.has_left) look->counts = {};
   if (look) stretches.push_back(*look);
 }
 
@@ -404,7 +416,7 @@ std::vector<Stretch> read_record(const fs::path& file, const Moment& now) {
       if (const auto stretch = stretch_in(slot)) stretches.push_back(*stretch);
     }
   }
-  if (const auto look = take_look(stretches); look && look->counts.run == now.boot.id)
+  if (const auto look = take_look(stretches); look && is_of_boot(look, now.boot))
     add_any_step(stretches, *look, now.utc, now.boot);
   std::erase_if(stretches, [](const Stretch& stretch) { return stretch.kind == Stretch::Kind::kLook; });
   return stretches;

@@ -109,6 +109,7 @@ struct Sighting {
   std::uint32_t dropout = 0;
   Boot boot;
   records::Dated reference;  // Also where there is no account.
+  bool has_left = false;     // So no later step of the system clock is in its time.
   std::optional<Roll> roll;  // In place of all that, for a look at the whole host.
 };
 

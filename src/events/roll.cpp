@@ -14,10 +14,9 @@ Sighting roll_call(const Period& period, std::size_t guests) {
 }
 
 Nanos unchanged_since(const std::filesystem::path& regions) {
-  constexpr Nanos kLongestTick = std::chrono::milliseconds{10};  // The kernel dates a change by its last one.
   const struct stat facts = platform::facts_of(regions);
   if (facts.st_nlink == 0) return Nanos::max();
-  return std::chrono::seconds{facts.st_ctim.tv_sec} + Nanos{facts.st_ctim.tv_nsec} + kLongestTick;
+  return std::chrono::seconds{facts.st_ctim.tv_sec} + Nanos{facts.st_ctim.tv_nsec};
 }
 
 Periods with_unknown_guests(const std::vector<Stretch>& roll, const std::vector<Periods>& stays,

@@ -54,7 +54,10 @@ std::vector<Pass> passes_of(const std::vector<Stretch>& record) {
   std::vector<Pass> passes(1);
   for (const Stretch& stretch : record) {
     if (stretch.kind == Stretch::Kind::kPassBegins) passes.emplace_back();
-    if (stretch.kind != Stretch::Kind::kWrong) passes.back().span.take_in(stretch.period);
+    // These two may be dated by the pass before. Release 0.6.0 ended a pass with its doubt.
+    if (stretch.kind != Stretch::Kind::kWrong &&
+        (stretch.kind != Stretch::Kind::kDoubted || stretch.tag == 0))
+      passes.back().span.take_in(stretch.period);
     if (const auto kind = static_cast<std::size_t>(stretch.kind); kind < kRanks.size())
       passes.back().claims.push_back({stretch.period, kRanks.at(kind), std::string(name(stretch.reason))});
     if (stretch.reason == Reason::kClockStepped && stretch.tag == 0) passes.emplace_back();

@@ -35,7 +35,7 @@ void Writer::add(const std::string& guest, nlohmann::json event) {
 }
 
 void Writer::add_sighting(const std::string& guest, Sighting sighting) {
-  if (!sighting.account && sighting.reference.timescale == 0 && !sighting.roll &&
+  if (!sighting.account && sighting.reference.timescale == 0 && !sighting.roll && !sighting.has_left &&
       sighting.outside == Reason::kNone)
     return;
   std::vector<Sighting>& waiting = waiting_.sightings[guest];
@@ -85,8 +85,7 @@ std::map<std::string, Writer::Texts> Writer::unwritten() const {
 
 void Writer::start_batch(bool with_all_sightings) {
   const auto is_due = [&](const auto& guest) {
-    return with_all_sightings || waiting_.lines.contains(guest.first) ||
-           (guest.first.empty() && !waiting_.lines.empty());
+    return with_all_sightings || waiting_.lines.contains(guest.first) || hurried_.contains(guest.first);
   };
   Batch batch{waiting_.lines};
   std::ranges::copy_if(waiting_.sightings, std::inserter(batch.sightings, batch.sightings.end()), is_due);
@@ -117,6 +116,7 @@ void Writer::start_batch(bool with_all_sightings) {
   if (!writing_.valid()) return;
   if (with_all_sightings) sightings_due_ = steady_clock::now() + disk_.pace;
   std::erase_if(waiting_.sightings, is_due);
+  hurried_.clear();
   in_flight_ = std::exchange(waiting_.lines, {});
 }
 

@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,9 @@ class Writer {
   void add(const std::string& guest, nlohmann::json event);
   void add_sighting(const std::string& guest, Sighting sighting);
 
+  // Its sightings go with the next write, whatever the pace.
+  void hurry(const std::string& guest) { hurried_.insert(guest); }
+
   // Neither blocks. The first learns what the disk has taken, and the second starts to write what waits.
   void collect();
   void write();
@@ -64,6 +68,7 @@ class Writer {
 
   Disk disk_;
   Batch waiting_;
+  std::set<std::string> hurried_;
   Lines in_flight_;
   std::future<Batch> writing_;  // It gives what is left.
   std::shared_ptr<platform::DiskWait> wait_;

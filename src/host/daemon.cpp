@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/kernel_clocks.h"
+#include "events/roll.h"
 #include "host/calibration_replica.h"
 #include "host/consent_watch.h"
 #include "host/crowd.h"
@@ -121,6 +122,7 @@ void run_daemon(const Options& options) {
   platform::Descriptor watch = RegionFolder::new_watch();
   const auto mover = rescue::start_mover(watch, head_start.granted() > 0);
   platform::survive_lost_pages();
+  const FoundAtStart found{events::unchanged_since(options.regions), read_clock(CLOCK_BOOTTIME)};
   if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
   platform::require_stable_counter();
   Reference reference(options.reference);
@@ -151,7 +153,8 @@ void run_daemon(const Options& options) {
       .monitored = [&] { return orphans.added_to(views_of(*responders.port_table())); },
       .report = [&] { return responders.report(); },
       .translation = [&] { return responders.system_clock().translation(); },
-      .utc_dropouts = [&] { return responders.system_clock().utc_dropouts(); }};
+      .utc_dropouts = [&] { return responders.system_clock().utc_dropouts(); },
+      .found = found};
   const auto services = start_services(context);
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");

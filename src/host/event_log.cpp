@@ -205,12 +205,17 @@ class EventLog final : public Service {
     const std::size_t present = count_with(guests_);
     const Nanos last_call = std::exchange(called_, read_clock(CLOCK_BOOTTIME));
     const Nanos now = utc_now();
+    const Nanos gap = read_clock(CLOCK_BOOTTIME) - last_call;
+    const std::size_t all = count_with(since_last_look);
+    if (looks_ == 0)
+      writer_.add_sighting("", events::roll_call({context_.found.unchanged_since, now - gap}, all));
     // A daemon that was held up may have missed a guest.
-    if (const Nanos gap = read_clock(CLOCK_BOOTTIME) - last_call; looks_ > 0 && gap < 2 * events::kLookPeriod)
-      writer_.add_sighting(
-          "", events::roll_call({now - gap - events::kDatingError, now}, count_with(since_last_look)));
-    writer_.add_sighting(
-        "", events::roll_call({events::unchanged_since(context_.options.regions), now}, present));
+    if (gap < 2 * events::kLookPeriod)
+      writer_.add_sighting("", events::roll_call({now - gap - events::kDatingError, now}, all));
+    const Nanos unchanged_since = events::unchanged_since(context_.options.regions);
+    writer_.add_sighting("", events::roll_call({unchanged_since, now}, present));
+    // After a crash, the next daemon can make up only for the time since the folder's last change.
+    if (unchanged_since > now - 2 * gap) writer_.hurry("");
   }
 
   void tidy() {
@@ -259,8 +264,12 @@ class EventLog final : public Service {
       const auto look = events::Look::at(left.region->as<transport::GuestRegion>());
       events::Watch& watch = watches_[left.name];
       log(left.name, present.contains(left.name) ? watch.region_replaced(look) : watch.region_gone(look));
-      writer_.add_sighting(left.name,
-                           {.utc = look.now.utc, .account = look.sighting().account, .boot = look.now.boot});
+      if (look.condition.report) {
+        writer_.add_sighting(left.name, {.utc = look.now.utc,
+                                         .account = look.sighting().account,
+                                         .boot = look.now.boot,
+                                         .has_left = !present.contains(left.name)});
+      }
     }
     for (auto& [name, watch] : watches_) {
       if (!present.contains(name)) log(name, watch.found_gone(utc_now()));
@@ -279,9 +288,9 @@ class EventLog final : public Service {
   events::Watches watches_;
   std::vector<GuestView> guests_;  // At the last look.
   std::mutex joining_;
-  std::vector<GuestView> joined_;  // All that were there at any change since.
+  std::vector<GuestView> joined_ = context_.guests();  // All that were there at any change since.
   std::uint64_t looks_ = 0;
-  Nanos called_{};  // The roll, by CLOCK_BOOTTIME.
+  Nanos called_ = context_.found.at;  // The roll, by CLOCK_BOOTTIME.
   std::future<KeptLogs> tidying_;
   KeptLogs kept_;
   UtcDropouts utc_dropouts_;

@@ -37,6 +37,12 @@ struct DaemonReport {
   HostTime time{};                  // The reference when a responder last found it fine.
 };
 
+// The folder of regions before the daemon put anything in it.
+struct FoundAtStart {
+  Nanos unchanged_since = Nanos::max();  // By the system clock.
+  Nanos at{};                            // By CLOCK_BOOTTIME.
+};
+
 // It outlives the services. Its functions may be called from any thread.
 struct ServiceContext {
   const Options& options;
@@ -45,6 +51,7 @@ struct ServiceContext {
   std::function<DaemonReport()> report;
   std::function<std::optional<records::Translation>()> translation;
   std::function<UtcDropouts()> utc_dropouts = [] { return UtcDropouts{}; };
+  FoundAtStart found;
 };
 
 // It runs from its construction to its destruction.

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "events/files.h"
 #include "events/history.h"
-#include "events/incident.h"
+#include "events/watch.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::events {
@@ -46,6 +48,21 @@ TEST_F(HostHistoryTest, ADropoutWithAStepInItIsListedOnBothSides) {
   log({{1, true, 1}, "utc_clock_broke", 500s, 10s, 0, {}, 390s}, 391s);
   for (const Nanos time : {385s, 500s}) EXPECT_EQ(ask({time, time}).events.size(), 1);
   EXPECT_THAT(ask({392s, 499s}).events, testing::IsEmpty());
+}
+
+TEST_F(HostHistoryTest, AGuestOfTheLastReleaseStaysUntilAllRecordsBreakOff) {
+  const auto record = [&](const char* guest, const Period& period) {
+    std::filesystem::create_directory(log_folder(logs.path(), guest));
+    const auto slot = transport::Snapshot<Stretch>::of({period, Stretch::Kind::kSynced});
+    std::ofstream(record_file(log_folder(logs.path(), guest)), std::ios::app)
+        .write(reinterpret_cast<const char*>(&slot), sizeof slot);
+  };
+  record("press", {0s, 50s});
+  record("lathe", {0s, 100s});
+  record("lathe", {200s, 300s});
+  log(not_on_the_host(300s).incident, 300s);
+  EXPECT_TRUE(ask({60s, 70s}).claims.contains("press"));
+  EXPECT_FALSE(ask({210s, 220s}).claims.contains("press"));
 }
 
 TEST_F(HostHistoryTest, AWrongStretchHadEndedWhenItWasLogged) {

@@ -265,6 +265,28 @@ TEST_F(RecordTest, TheFirstQuickExchangeAccountsForAllTheLooksThatMetASlowOne) {
   EXPECT_EQ(story(), "good 100, not_watched 108");
 }
 
+TEST_F(RecordTest, TimeThatAWrongClockSkipsWhenItIsSetRightCameOnlyOnce) {
+  boot_id = 1;
+  look(200s);
+  offset = -24h;
+  for (const Nanos time : {201s, 202s}) look(time);
+  offset = {};
+  for (const Nanos time : {203s, 204s}) look(time);
+  EXPECT_EQ(judge(claims_of(record), {101s, 199s}).at(0).period.until, 199s);
+  EXPECT_THAT(story(), testing::StartsWith("good 100"));
+}
+
+TEST_F(RecordTest, AStepAfterAGuestHasLeftPutsNoneOfItsTimeInDoubt) {
+  const ScratchFolder folder;
+  boot_id = 1;
+  std::vector sightings{sighting(101s), sighting(200s)};
+  sightings.back().has_left = true;
+  extend_record(record_file(folder.path()), sightings);
+  offset = -50s;
+  record = read_record(record_file(folder.path()), moment(900s));
+  EXPECT_EQ(story(), "good 100, not_watched 200");
+}
+
 TEST_F(RecordTest, AReaderFindsAStepThatNoWriterSaw) {
   const ScratchFolder folder;
   boot_id = 1;

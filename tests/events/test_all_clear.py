@@ -15,7 +15,6 @@ from collections import namedtuple
 from itertools import groupby, pairwise
 
 from rig import PREFIX, WITH_BINDING
-from stolen_time import stolen_seconds, unless_time_was_stolen
 from test_audit import SECOND, text_of
 from test_random_faults import APPLICATION
 
@@ -208,16 +207,17 @@ def test_no_all_clear_covers_a_spoiled_reading_and_calm_time_has_one(plant):
     shop = Shop(plant, random.Random(seed))
     since = shop.now() - 2 * 86400 * SECOND
     time.sleep(5)  # For the margin of `steady`.
+    first_calm = shop.now() - 2 * SECOND, shop.now() - SECOND
     for fault in shop.draw.sample(FAULTS, len(FAULTS)):
         print(shop.now(), fault.__name__)
         fault(shop)
-    stolen = stolen_seconds(os.sched_getaffinity(0))
     calm = shop.now() + CALM_AFTER
     time.sleep(CALM_AFTER / SECOND + 3)
     until = shop.now()
 
     assert sum(check_guest(shop, name, since, until) > 0 for name in shop.applications) >= 6
-    with unless_time_was_stolen(stolen_seconds(os.sched_getaffinity(0)) - stolen):
-        for place in *shop.whole_host(), *shop.places_of("steady"):
-            print(shop.ask("audit", calm, until, place), shop.ask("events", since, until, place))
-            assert all(shop.all_clears("steady", calm, until, place)), place
+    for place in *shop.whole_host(), *shop.places_of("steady"):
+        print(shop.ask("audit", calm, until, place), shop.ask("events", since, until, place))
+        assert all(shop.all_clears("steady", calm, until, place)), place
+    for place in shop.places_of("steady"):
+        assert all(shop.all_clears("steady", *first_calm, place)), place

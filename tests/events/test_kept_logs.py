@@ -1,10 +1,14 @@
-"""The logs outlast a boot of the host, and a disk that hangs holds no command."""
+"""The logs outlast a boot of the host and a restart, and a disk that hangs holds no command."""
 
 import json
+import signal
 import subprocess
+import time
 
+import pytest
 from ailing_disk import hung, own_mounts  # noqa: F401
 from rig import PREFIX, wait_for
+from test_audit import text_of
 
 
 def test_a_host_that_boots_keeps_the_logs_of_all_that_it_can_serve_and_of_256_that_left(plant):
@@ -17,6 +21,26 @@ def test_a_host_that_boots_keeps_the_logs_of_all_that_it_can_serve_and_of_256_th
     plant.start_daemon()
     wait_for(lambda: not (logs / "guest-0").exists(), 60, "tidying")
     assert len(list(logs.glob("guest-*"))) == 4096 + 256
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "killed"])
+def test_the_roll_has_no_gap_at_a_restart_of_the_daemon(plant, end):
+    def unknown_guests(since):
+        command = [PREFIX / "bin/cotime", "audit", "--state", plant.folder / "host", "--since", since]
+        return json.loads(subprocess.run([*command, "--json"], capture_output=True).stdout)["unknown_guests"]
+
+    def moment_on_the_roll():
+        now = text_of(time.time_ns())
+        return not unknown_guests(now) and now
+
+    plant.start_daemon()
+    plant.wait_for_logs()
+    since = wait_for(moment_on_the_roll, 60, "roll")
+    plant.daemon.send_signal(end)
+    plant.daemon.wait()
+    plant.start_daemon()
+    wait_for(moment_on_the_roll, 60, "next daemon's roll")
+    assert unknown_guests(since) == []
 
 
 def test_both_commands_end_behind_a_daemon_that_waits_for_the_same_disk(plant, own_mounts):  # noqa: F811

@@ -1,0 +1,18 @@
+# `audit` says good while an observer that had read ahead has no bound
+
+**Found by** a reader of the manual's limits, who held them against "every application's clock was SYNCED". **Open.**
+
+**How it shows.** The counter leaps by an hour with no marker, an observer reads, and the counter is back before the agent's next round. That handle may not go back, so it stays in a private epoch for the hour.
+The agent is SYNCED, and `cotime audit` calls that hour good. Each of the handle's readings says truly that it has no bound.
+
+**Cause.** The record is of the clock that the agent publishes. The handle's mark is in its own memory.
+
+**Why it stays.** Take two histories with the same two jumps, in one of which the observer reads between them. An observer can write none of the clock's files, so the agent sees the same in both.
+It must call both good, or call no time good in a guest that may have observers.
+
+| option that lost, on paper | why |
+|---|---|
+| The handle tells the agent through its socket | A sandbox may forbid that, which is often why it is an observer. It would narrow the bug, and not close it |
+| No time is good after a leap that the agent saw, until the clock has passed it | That misses this case, and makes years unknown after a leap of years |
+
+**Test.** `test_a_reading_of_an_observer_that_had_read_ahead_is_not_good`, in tests/events/test_old_handles.py, is expected to fail.
