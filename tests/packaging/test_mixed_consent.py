@@ -12,6 +12,7 @@ import pytest
 from ailing_disk import hung, own_mounts  # noqa: F401
 from counter_file import CounterFile
 from image import PACKAGE_NAMES
+from known_bug import known_bug, the_bug
 from releases import RELEASES, needs_old_packages
 from rig import LIBRARIES, PREFIX, extract_packages, run, wait_for
 
@@ -156,6 +157,13 @@ def test_an_upgrade_goes_on_from_where_the_old_readers_have_got(plant, programs)
     before = guest.ask("now")["time_ns"]
     guest.run_agent("new")
     assert 0 <= guest.ask("now")["time_ns"] - before < 50 * SECOND
+
+
+@known_bug("finished-upgrade-is-an-unplanned-dropout")
+def test_an_upgrade_is_not_booked_as_a_lost_page(plant, programs):
+    status = Guest(plant, programs, "old", "new").status()
+    with the_bug():
+        assert status["dropouts"] == status["dropouts_by_cause"]["marker"], "the only planned cause"
 
 
 def with_a_standing_consent(plant, programs):
