@@ -36,12 +36,6 @@ int map_file(Part& part, Access access, const Descriptor& file, const struct sta
   return !device && ::madvise(&part, sizeof part, populate) != 0 && errno == EFAULT ? ENOSPC : 0;
 }
 
-// A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
-bool is_in_memory(const Descriptor& file) {
-  struct statfs facts{};
-  return ::fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
-}
-
 int check_boot(const BootId& boot, const Descriptor& file, const Files* earlier) {
   // A filter that came after the opening may not allow the question.
   if (earlier != nullptr) return earlier->notes.in_memory || boot == earlier->notes.header.boot ? 0 : ESTALE;
@@ -130,12 +124,9 @@ BootId this_boot() noexcept {
   return ::read(file.get(), boot.data(), boot.size()) > 0 ? boot : BootId{};
 }
 
-BootId boot_of_clock(const char* page) noexcept {
-  const Descriptor file = open_file(page, Access::kRead);
-  PageHeader header;
-  const bool says = is_in_memory(file) && ::pread(file.get(), &header, sizeof header, 0) == sizeof header &&
-                    header.magic == PageHeader::kMagic && header.inode == platform::facts_of(file).st_ino;
-  return says ? header.boot : this_boot();
+bool is_in_memory(const Descriptor& file) noexcept {
+  struct statfs facts{};
+  return ::fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
 }
 
 void Unmap::operator()(Files* files) const noexcept {

@@ -19,8 +19,8 @@ namespace cotime::clock {
 
 // Zeros if it cannot be read.
 [[nodiscard]] BootId this_boot() noexcept;
-// The same, as the clock at `page` names it. A container may get another id at each start.
-[[nodiscard]] BootId boot_of_clock(const char* page) noexcept;
+// A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
+[[nodiscard]] bool is_in_memory(const platform::Descriptor& file) noexcept;
 
 struct Files;
 struct Unmap {

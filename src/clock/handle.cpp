@@ -157,11 +157,13 @@ bool HandleState::note_shared(Last& last, HostTime time) {
 // leaves a private epoch, so that counts too.
 bool HandleState::count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                         std::uint32_t& reported) {
-  Count next{seen.extra & ~Count::kAlone, seen.reported};
-  if (next != seen && !alone) next = {next.extra + 1, next.reported + 1};
+  constexpr std::uint32_t kFlags = Count::kAlone | Count::kAhead;
+  Count next{seen.extra & ~kFlags, seen.reported};
+  if ((seen.extra & Count::kAlone) != 0 && !alone) next = {next.extra + 1, next.reported + 1};
   if (disrupted) ++agents;  // It will count all that it has yet to see as one.
   next.reported = std::max({next.reported, agents + next.extra, least});
-  next.extra = (next.reported - agents) & ~Count::kAlone;
+  next.extra = (next.reported - agents) & ~kFlags;
+  if (disrupted) next.extra |= Count::kAhead;
   if (alone) next.extra |= Count::kAlone;
   reported = next.reported;
   return next == seen || swap_if(count_, seen, next);
@@ -174,9 +176,10 @@ bool HandleState::is_in_doubt(const Terms& terms, bool from_now) {
 
 // That thread sees that a marker counts, even if the agent has yet to count the last. `met` is from before
 // the look.
-bool HandleState::is_first_to_meet(const Look& seen, std::uint64_t met) {
+bool HandleState::is_first_to_meet(const Look& seen, Count counted, std::uint64_t met) {
   const std::uint64_t markers = ~(seen.view.markers.signal.marker() + seen.view.markers.vmclock);
-  return seen.verdict.disruption == Disruption::kMarker && markers != met && swap_if(met_, met, markers);
+  const bool counts = seen.verdict.disruption == Disruption::kMarker || (counted.extra & Count::kAhead) != 0;
+  return markers != met && swap_if(met_, met, markers) && counts;
 }
 
 // Whatever raised the mark, the count or the thread's last time did so before the look, so by an earlier
@@ -204,7 +207,7 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     result.doubts = is_in_doubt(terms, doubts);
     if (result.doubts) outcome = doubted(outcome);
     if (outcome.mark != before && !swap_mark(before, outcome.mark)) continue;
-    if (is_first_to_meet(result.seen, met)) least = counted.reported + 1;
+    if (is_first_to_meet(result.seen, counted, met)) least = counted.reported + 1;
     std::uint32_t disruptions = counted.reported + 1;  // The loss counts for good on the next files.
     if (!result.lost &&
         !count(counted, terms.disruptions, least, outcome.disrupted, outcome.alone, disruptions))

@@ -66,6 +66,8 @@ class HandleState {
   struct alignas(8) Count {
     // Set in `extra` while the handle is in a private epoch. So only a careful read can leave that.
     static constexpr std::uint32_t kAlone = 1U << 31U;
+    // Likewise while the agent has yet to count a disruption, since it would count the next with that one.
+    static constexpr std::uint32_t kAhead = 1U << 30U;
 
     std::uint32_t extra;
     std::uint32_t reported;  // The last that was given out, which may be ahead of the agent's.
@@ -99,7 +101,7 @@ class HandleState {
   [[nodiscard]] bool count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                            std::uint32_t& reported);
   [[nodiscard]] bool is_in_doubt(const Terms& terms, bool from_now);
-  [[nodiscard]] bool is_first_to_meet(const Look& seen, std::uint64_t met);
+  [[nodiscard]] bool is_first_to_meet(const Look& seen, Count counted, std::uint64_t met);
   [[nodiscard]] std::uint64_t private_epoch(std::uint64_t spell) const;
 
   static constexpr unsigned kThreadBits = 8;
@@ -108,7 +110,7 @@ class HandleState {
   alignas(64) std::atomic<std::uint64_t> cover_{0};
   std::atomic<std::uint64_t> generation_{0};
   std::atomic<Count> count_{};
-  std::atomic<std::uint64_t> met_{0};      // Names the last markers that it saw before the agent did.
+  std::atomic<std::uint64_t> met_{0};      // Names the last markers that a careful read saw.
   std::atomic<std::uint64_t> doubted_{0};  // A generation in which it runs on alone, with no bound.
   std::atomic<bool> lost_{false};          // For good, even if the files come to look whole again.
   std::uint64_t name_ = draw_name();

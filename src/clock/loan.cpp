@@ -8,14 +8,17 @@
 #include <cstring>
 
 #include "base/kernel_clocks.h"
+#include "platform/counter.h"
 #include "platform/socket_address.h"
 
 namespace cotime::clock {
 
 using platform::Descriptor;
 
-// About what the shortest sleep takes, with the kernel's usual slack.
-constexpr Nanos kTurn = std::chrono::microseconds{80};
+constexpr Nanos kTurn = std::chrono::microseconds{20};
+// Near enough for a limit on a wait. A read cannot ask the kernel's clocks, since `cotime run` answers for
+// them.
+constexpr std::uint64_t kTicksPerNs = 2;
 
 Loan borrow(const char* socket, Nanos patience) noexcept {
   auto address = platform::SocketAddress::of(socket);
@@ -29,15 +32,17 @@ Loan borrow(const char* socket, Nanos patience) noexcept {
   ::sigfillset(&all);
   // The agent is there, but its queue is full. A connect() that blocks would lose each place to those that do
   // not.
-  for (const Nanos half = patience / 2; ::connect(agent.get(), address->get(), address->size()) != 0;) {
+  const std::uint64_t began = platform::ordered_ticks();
+  Nanos waited{};
+  while (::connect(agent.get(), address->get(), address->size()) != 0) {
     if (errno != EAGAIN) return {ECONNREFUSED};
-    if (patience <= half) return {ETIMEDOUT};
-    const timespec pause = to_timespec(kTurn / 4);
+    waited = Nanos{(platform::ordered_ticks() - began) / kTicksPerNs};
+    if (waited >= patience / 2) return {ETIMEDOUT};
+    const timespec pause = to_timespec(kTurn);
     ::ppoll(nullptr, 0, &pause, &all);
-    patience -= kTurn;
   }
   pollfd answer{.fd = agent.get(), .events = POLLIN};
-  const timespec timeout = to_timespec(patience);
+  const timespec timeout = to_timespec(patience - waited);
   LoanMessage message;
   if (::ppoll(&answer, 1, &timeout, &all) != 1) return {ETIMEDOUT};
   if (::recvmsg(agent.get(), &message.header, MSG_CMSG_CLOEXEC) != 1) return {};

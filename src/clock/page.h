@@ -24,8 +24,11 @@ constexpr const char* kCeilingSuffix = ".ceiling";
 // It holds a Cover.
 using Ceiling = std::atomic<std::uint64_t>;
 
+using BootId = std::array<char, 40>;
+
 struct alignas(4096) CeilingFile {
   Ceiling word;
+  alignas(1024) BootId boot;                             // As in its page's header.
   alignas(2048) std::array<std::byte, 2048> agent_area;  // No reader looks at it, but members can write it.
 };
 
@@ -43,8 +46,6 @@ class PathField {
  private:
   std::array<std::atomic<char>, sizeof(PathText)> text_;
 };
-
-using BootId = std::array<char, 40>;
 
 // Fixed when the page is made. Every layout version starts with the same two words.
 struct PageHeader {

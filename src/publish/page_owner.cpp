@@ -98,6 +98,23 @@ Descriptor open_in(HeldFolder& folder, const fs::path& file) {
   return Descriptor{::open(own_file(folder, file).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC)};
 }
 
+// A container may get another boot id at each start, so a clock in memory keeps the one that it began with.
+BootId boot_at(const fs::path& page, const fs::path& counter) {
+  HeldFolder folder{page.parent_path()};
+  const Descriptor first = open_in(folder, page);
+  if (PageHeader header; is_in_memory(first) &&
+                         ::read(first.get(), &header, sizeof header) == sizeof header &&
+                         header.magic == PageHeader::kMagic && header.inode == facts_of(first).st_ino)
+    return header.boot;
+  const Descriptor file = open_in(folder, next_to(page, kCeilingSuffix));
+  const auto ceiling = std::make_unique<CeilingFile>();
+  if (!is_in_memory(file) || ::read(file.get(), ceiling.get(), sizeof(CeilingFile)) <= 0) return this_boot();
+  const auto note = CeilingArea::of(*ceiling).note.read();
+  const bool agrees = note && note->ceiling_file == facts_of(file).st_ino && ceiling->boot != BootId{} &&
+                      note->boot == name_of_boot(ceiling->boot, page, counter);
+  return agrees ? ceiling->boot : this_boot();
+}
+
 std::uint64_t number_of(const Descriptor& file) { return file.get() < 0 ? 0 : file_number(facts_of(file)); }
 
 void check(int failure, const fs::path& path) {
@@ -110,9 +127,7 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
     : path_(fs::absolute(page)),
       sources_(std::move(sources)),
       lock_(lock_page(path_)),
-      header_{.boot = boot_of_clock(platform::is_a_strangers(path_)
-                                        ? ""
-                                        : HeldFolder{path_.parent_path()}.plain_file(path_).c_str()),
+      header_{.boot = boot_at(path_, sources_.counter),
               .counter_file = file_number(facts_of(sources_.counter)),
               .counter = text_of(sources_.counter)},
       boot_(name_of_boot(header_.boot, path_, sources_.counter)),
@@ -170,6 +185,7 @@ PageOwner::Found PageOwner::find() {
 }
 
 void PageOwner::resume(Files& files) {
+  files.ceiling_file.boot = header_.boot;
   open_ceiling(HeldFolder{path_.parent_path()}.plain_file(next_to(path_, kCeilingSuffix)));
   named_ = files.notes.page_file;
   take_descriptors();
@@ -273,6 +289,7 @@ MappedFiles PageOwner::draft() {
   MappedFiles files;
   check(Files::map(folder.plain_file(page).c_str(), Access::kWrite, nullptr, files), page);
   check(files->attach_ceiling(folder.plain_file(ceiling).c_str(), Access::kWrite), ceiling);
+  files->ceiling_file.boot = header_.boot;
   check(attach_markers(*files), sources_.region);
   return files;
 }

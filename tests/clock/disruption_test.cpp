@@ -319,6 +319,10 @@ TEST_F(Disrupted, EachMarkerThatAHandleMeetsCountsOnceThoughTheAgentCountsThemAs
   EXPECT_EQ(now(clock).disruptions, 4);
   rig.mark();
   EXPECT_EQ(now(clock).disruptions, 5);
+  rig.mark();
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+  rig.steer();
+  EXPECT_EQ(now(clock).disruptions, 6);
 }
 
 // A signal handler stands in for another thread, which meets the marker while this one is held up in a read.

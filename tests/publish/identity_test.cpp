@@ -115,7 +115,10 @@ TEST_F(Identity, APageInMemoryOutlastsANewBootIdOfItsAgent) {
     const Handle handle = rig.open();
     if (!start_with('b') || now(rig.open()).status != COTIME_SYNCED) return 1;
     fs::remove(rig.page);
-    if (!start_with('c')) return 2;
+    if (!start_with('c') || now(rig.open()).time_ns < ns(rig.truth())) return 2;
+    fs::remove(rig.page);
+    fs::remove(beside(rig.page, kCeilingSuffix));
+    if (!start_with('d')) return 2;
     rig.set(rig.truth() + 1s, Rig::kEpoch + 1);
     rig.advance(600ms);
     return now(handle).epoch == Rig::kEpoch + 1 ? 0 : 3;
@@ -214,6 +217,11 @@ TEST_F(Identity, ABorrowerWaitsForAPlaceInAShortQueue) {
   int ahead = 0;
   while (knock(lender)) ++ahead;
   EXPECT_LT(ahead, 100) << "a read waits only 2 ms";
+  ::prctl(PR_SET_TIMERSLACK, 50'000'000);
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_EQ(borrow(lender.c_str(), 500ms).failure, ETIMEDOUT);
+  EXPECT_LT(std::chrono::steady_clock::now() - began, 2s) << "though each sleep lasts longer than it asks";
+  ::prctl(PR_SET_TIMERSLACK, 0);
   auto loan = std::async(std::launch::async, [&] { return borrow(lender.c_str(), 60s); });
   EXPECT_EQ(loan.wait_for(50ms), std::future_status::timeout);
   may_go_on.set_value();
