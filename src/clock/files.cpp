@@ -49,7 +49,7 @@ int map_counter(Files::Notes& notes) {
   const Descriptor file = open_file(header.counter.data(), Access::kRead);
   struct stat facts{};
   if (file.get() < 0 || ::fstat(file.get(), &facts) != 0) return errno;
-  if (platform::file_number(facts) != header.counter_file) return ESTALE;
+  if (!is_counter_of(header, facts)) return ESTALE;
   const auto size = static_cast<std::size_t>(facts.st_size);
   const void* const start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.get(), 0);
   if (start == MAP_FAILED) return errno;

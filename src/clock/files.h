@@ -22,6 +22,11 @@ namespace cotime::clock {
 // A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
 [[nodiscard]] bool is_in_memory(const platform::Descriptor& file) noexcept;
 
+[[nodiscard]] inline bool is_counter_of(const PageHeader& header, const struct stat& file) {
+  return platform::file_number(file) == header.counter_file &&
+         (header.counter_device == 0 || file.st_dev == header.counter_device);
+}
+
 struct Files;
 struct Unmap {
   void operator()(Files* files) const noexcept;

@@ -63,8 +63,8 @@ struct PageHeader {
   std::uint64_t counter_file = 0;
   std::uint64_t vmclock_file = 0;
   std::uint64_t region_file = 0;
-  std::uint64_t region_device = 0;  // The file system that the region is on.
-  std::uint64_t epoch_offset = 0;   // The agent's own: it adds this to the first epoch.
+  std::uint64_t region_device = 0;   // The file system that the region is on.
+  std::uint64_t counter_device = 0;  // Likewise for the counter file, or 0.
   PathText counter{};
 
   friend bool operator==(const PageHeader&, const PageHeader&) = default;

@@ -80,9 +80,14 @@ void require_replaceable(const fs::path& path) {
 }
 
 // A file that is only deleted is still sound for those who have it.
-bool is_replaced(const fs::path& path, std::uint64_t number) {
-  const std::uint64_t named = path.empty() ? 0 : file_number(facts_of(path));
-  return named != 0 && named != number;
+bool has_another_source(const Sources& sources, const PageHeader& header) {
+  const auto named = [](const fs::path& path) {
+    return path.empty() ? decltype(facts_of(path)){} : facts_of(path);
+  };
+  const struct stat counter = named(sources.counter);
+  const struct stat vmclock = named(sources.vmclock);
+  return (counter.st_nlink != 0 && !is_counter_of(header, counter)) ||
+         (vmclock.st_nlink != 0 && file_number(vmclock) != header.vmclock_file);
 }
 
 // A VM's region is marked when it is made. If that was before its TSC started, it has missed no claim.
@@ -280,7 +285,9 @@ MappedFiles PageOwner::draft() {
   const struct stat region = facts_of(opened_[kRegion]);
   header_.claim = random_word() | 1U;
   header_.ceiling_file = number_of(opened_[kCeiling]);
-  header_.counter_file = file_number(facts_of(sources_.counter));
+  const struct stat counter = facts_of(sources_.counter);
+  header_.counter_file = file_number(counter);
+  header_.counter_device = counter.st_dev;
   header_.vmclock_file = number_of(opened_[kVmclock]);
   header_.region_file = file_number(region);
   header_.region_device = region.st_dev;
@@ -338,8 +345,7 @@ bool PageOwner::has(const Files& files) const {
   return is_same_file(page, files.notes.page_file) && page.st_size == sizeof(Page) &&
          files.page.header == files.notes.header && is_same_file(ceiling, files.notes.ceiling_file) &&
          ceiling.st_size == sizeof(CeilingFile) && Cover{files.ceiling_file.word}.present() &&
-         !is_replaced(sources_.counter, files.notes.header.counter_file) &&
-         !is_replaced(sources_.vmclock, files.notes.header.vmclock_file);
+         !has_another_source(sources_, files.notes.header);
 }
 
 void PageOwner::claim(const Files& files, bool is_set) {

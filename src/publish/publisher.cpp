@@ -190,7 +190,9 @@ bool Publisher::mend(const std::filesystem::path& region) {
     Remains remains = writer_->end();
     if (owner_.installed(*files_)) leave_behind(true);
     note_.token = 0;  // It may have gone with them.
-    if (next->notes.header.counter_file != old.counter_file) change_counter(remains, *next);
+    if (next->notes.header.counter_file != old.counter_file ||
+        (old.counter_device != 0 && next->notes.header.counter_device != old.counter_device))
+      change_counter(remains, *next);
     // Readers of a region that has only been replaced still see its markers.
     if (!stranded_ && !claimed) remains.view.markers.signal = {0};
     if (!claimed) lift_to_reference(remains, *next);

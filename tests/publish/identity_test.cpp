@@ -66,6 +66,33 @@ TEST_F(Identity, AReplacedCounterFileIsReadOnlyWithAModelThatWasMadeForIt) {
   }
 }
 
+TEST_F(Identity, NorIsOneWithTheSameInodeOnAnotherMount) {
+  rig.writer.reset();
+  const fs::path original = std::exchange(rig.sources.counter, rig.folder / "device/counter");
+  fs::create_directory(rig.folder / "device");
+  const int result = in_child([&] {
+    const auto mount_anew = [&] {
+      return ::mount("none", (rig.folder / "device").c_str(), "tmpfs", 0, "") == 0 &&
+             fs::copy_file(original, rig.sources.counter);
+    };
+    if (!get_own_mounts() || !mount_anew()) return kCannotIsolate;
+    rig.start_agent();
+    rig.set();
+    if (open_result(rig.page) != 0 || !mount_anew() || open_result(rig.page) != -ESTALE) return 1;
+    return rig.mend() && distrusted(now(rig.open())) ? 0 : 2;
+  });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+  EXPECT_EQ(result, 0);
+}
+
+TEST_F(Identity, ANewContainerUnderAnOldNameOwesNothingToTheOldClock) {
+  rig.writer.reset();
+  clock.reset();
+  for (const char* const suffix : {"", kCeilingSuffix, ".lock"}) fs::remove(beside(rig.page, suffix));
+  rig.start_agent();
+  known_bug("new-container-waits-for-consent", rig.writer->current().ceiling == Status::kUnsynced);
+}
+
 TEST_F(Identity, AReplacedVmclockIsFollowed) {
   const platform::Mapping file = replaced(rig.sources.vmclock);
   ASSERT_TRUE(rig.mend());

@@ -11,6 +11,7 @@
 #include "clock/confinement.h"
 #include "clock/epoch.h"
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -610,6 +611,11 @@ TEST_F(Confined, SuchAOneFollowsWhileItsRegionStaysAndSeesEveryMarker) {
   ASSERT_EQ(seen(confined.ask()).status, COTIME_SYNCED);
   fs::resize_file(rig.sources.region, 0);
   EXPECT_TRUE(distrusted(seen(confined.ask())));
+  rig.replace_region();
+  rig.mend();
+  for (int round = 0; round < 2; ++round, recover()) confined.ask();
+  ASSERT_EQ(now(rig.open()).status, COTIME_SYNCED);
+  known_bug("handle-that-dropped-root-never-follows", confined.ask().status == COTIME_SYNCED);
 }
 
 TEST_F(Confined, OneWithNoDescriptorKeepsOrderAndFollowsOnceItHasOne) {
