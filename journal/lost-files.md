@@ -38,7 +38,7 @@ These were tried beforehand, on a prototype or on paper:
 A handle takes its files for lost if they are ended, cut short or written over, or if the region is claimed for another page.
 If the agent and the daemon have both been silent for half a second, nobody may be there to tell it. It then looks at the path every 20 ms, or four times a second while it is SYNCED.
 
-A SYNCED handle then only asks whether its region still has its name. If not, no marker could reach it, so it counts a disruption, and has no bound until an agent publishes again. It thus stays SYNCED on lost files for up to 0.75 s.
+A handle with a bound then asks whether its region still has its name. If not, no marker could reach it, so it counts a disruption, and has no bound until an agent publishes again. It thus stays SYNCED on lost files for up to 0.75 s.
 
 | At the opening, the region | It counts as lost if |
 |---|---|

@@ -12,3 +12,7 @@ docs/reference/holdover.md says that the refutation lasts until the guest reboot
 If the page and the state folder are both lost with no agent running, no record is left.
 
 **Test.** `test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost` in tests/clock/test_faults_together.py.
+
+**With page, region and state folder all lost,** the tester of recorded histories got SYNCED readings that were 2.2 µs wrong. A missing note was taken for good news.
+Now an agent that finds a trace of an earlier clock, of which neither the region nor `last-page` knows, counts the shared oscillator as refuted. It must ask before it writes `last-page` itself, which our first version got wrong. A running agent also writes a deleted note again.
+That costs such a guest its long holdover until it reboots. If the ceiling is lost too, [nothing tells that from a boot](first-epoch-is-used-again.md). The same test has both cases.

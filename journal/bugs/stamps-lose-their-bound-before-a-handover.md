@@ -29,3 +29,7 @@ But after a long outage that exchange only shows the clock to be within a bound 
 **A ceiling that is cut short** did the same, as a [soak of the ceiling](../ceiling-second-look.md) found: one batch lost 160 bounds under a running agent. A handle took no bound from files that were lost, since an agent might have taken it back elsewhere.
 But an agent that goes on first ends the page, or claims the region if it cannot reach the page. Until then a whole page knows of every stretch that was found wrong, so stamps now convert by it. `Order.SoDoesOneWhoseCeilingIsCut` and the test after it check that.
 What is left is the moment in any handover between the end of the old page and the naming of the new one.
+
+**Narrowed to the young stamps.** No agent ever takes back a generation that an exchange has confirmed. So a handle vouches for those by its old page, even when that is lost, and keeps that record as it follows. Before, a page that was lost with no agent took the bound from stamps of any age.
+`Stamps.ThatAnExchangeHasConfirmedOutlastPagesThatAreLostWithNoAgent` checks it. A page that is cut short has no record left, and a handle that is opened later never had it.
+A copy in the ceiling's file was turned down, since members could then make a bound false.

@@ -1,0 +1,12 @@
+# A consent from the host set the clock back, but not the running applications
+
+**Found by** the tester of the clock's files.
+
+**How it showed.** `cotime new-epoch NAME` ran while the agent was down, and page and ceiling were then deleted. A new application was SYNCED, and a running one stood 992 s ahead.
+
+**Cause.** The agent used the consent by starting afresh, which releases no handle. It then dropped the consent, which named an epoch that it no longer knew.
+
+**Fix.** The agent takes that epoch from the bequest. A host's consent for the epoch of lost files also releases the handles, as the guest's own did.
+If the region is lost too, nothing tells a standing consent of the host's from a spent one. Order then comes first, and `cotime new-epoch --force` releases the handles.
+
+**Test.** `KeptConsents.TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead`.
