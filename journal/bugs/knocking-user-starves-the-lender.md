@@ -7,7 +7,7 @@
 **Cause.** The library took a full queue for an absent agent. And a place at the end of 4,096 was no use to a read, which waits 2 ms.
 
 **Fix.** The queue has 64 places, and a borrower tries for one during half of its wait. The lender takes them in one turn, and looks at unread loans once a turn or at a limit, so that many of those do not slow each call. No opening of 40 then went wrong, and the dropout was under 10 ms.
-The first fix counted its sleeps, and the tester of the fixes saw an opening take 8.7 s with a timer slack of 1 ms. It now goes by the TSC.
+The first fix counted its sleeps, and the tester of the fixes saw an opening take 8.7 s with a timer slack of 1 ms. It now goes by the counter.
 
 | option that lost, on paper | why |
 |---|---|

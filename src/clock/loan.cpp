@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <cstring>
 
 #include "base/kernel_clocks.h"
-#include "platform/counter.h"
 #include "platform/socket_address.h"
 
 namespace cotime::clock {
@@ -16,11 +16,8 @@ namespace cotime::clock {
 using platform::Descriptor;
 
 constexpr Nanos kTurn = std::chrono::microseconds{20};
-// Near enough for a limit on a wait. A read cannot ask the kernel's clocks, since `cotime run` answers for
-// them.
-constexpr std::uint64_t kTicksPerNs = 2;
 
-Loan borrow(const char* socket, Nanos patience) noexcept {
+Loan borrow(const char* socket, Nanos patience, const platform::Counter& counter) noexcept {
   auto address = platform::SocketAddress::of(socket);
   const Descriptor far{address ? -1 : ::open(socket, O_PATH | O_CLOEXEC)};
   if (far.get() >= 0) address = platform::SocketAddress::of(platform::path_of_descriptor(far.get()).data());
@@ -32,11 +29,11 @@ Loan borrow(const char* socket, Nanos patience) noexcept {
   ::sigfillset(&all);
   // The agent is there, but its queue is full. A connect() that blocks would lose each place to those that do
   // not.
-  const std::uint64_t began = platform::ordered_ticks();
+  const RawTime began = counter.now();
   Nanos waited{};
   while (::connect(agent.get(), address->get(), address->size()) != 0) {
     if (errno != EAGAIN) return {ECONNREFUSED};
-    waited = Nanos{(platform::ordered_ticks() - began) / kTicksPerNs};
+    waited = std::max(waited + kTurn, counter.now() - began);  // A sleep may last far longer than it asks.
     if (waited >= patience / 2) return {ETIMEDOUT};
     const timespec pause = to_timespec(kTurn);
     ::ppoll(nullptr, 0, &pause, &all);

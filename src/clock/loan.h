@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "platform/counter.h"
 #include "platform/descriptor.h"
 
 namespace cotime::clock {
@@ -38,6 +39,7 @@ struct Loan {
 };
 
 // Waits for the agent's answer for at most `patience`. It does not allocate.
-[[nodiscard]] Loan borrow(const char* socket, Nanos patience) noexcept;
+[[nodiscard]] Loan borrow(const char* socket, Nanos patience,
+                          const platform::Counter& counter = platform::Counter{0}) noexcept;
 
 }  // namespace cotime::clock

@@ -117,7 +117,7 @@ int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noe
   // A filter may kill for a socket. Only the opening may find that out, unless it had rights that are gone.
   if (earlier == nullptr || socket_permit_.covers_this_thread() ||
       (failure == EACCES && SocketPermit::is_as_started())) {
-    const Loan loan = borrow(lender_.c_str(), patience);
+    const Loan loan = borrow(lender_.c_str(), patience, result->notes.shared.counter);
     if (earlier == nullptr) socket_permit_.note_survival();
     if (loan.failure == EMFILE) return EMFILE;
     if (loan.failure == 0) failure = attach_loan(*result, ceiling_.c_str(), loan.files);

@@ -25,7 +25,7 @@ namespace cotime::platform {
 
 [[nodiscard]] inline struct stat facts_of(const Descriptor& file) {
   struct stat facts{};
-  ::fstat(file.get(), &facts);
+  if (file.get() >= 0) ::fstat(file.get(), &facts);
   return facts;
 }
 

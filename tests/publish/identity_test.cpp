@@ -246,7 +246,8 @@ TEST_F(Identity, ABorrowerWaitsForAPlaceInAShortQueue) {
   EXPECT_LT(ahead, 100) << "a read waits only 2 ms";
   ::prctl(PR_SET_TIMERSLACK, 50'000'000);
   const auto began = std::chrono::steady_clock::now();
-  EXPECT_EQ(borrow(lender.c_str(), 500ms).failure, ETIMEDOUT);
+  EXPECT_EQ(borrow(lender.c_str(), 500ms, platform::Counter{platform::nominal_tick_scale()}).failure,
+            ETIMEDOUT);
   EXPECT_LT(std::chrono::steady_clock::now() - began, 2s) << "though each sleep lasts longer than it asks";
   ::prctl(PR_SET_TIMERSLACK, 0);
   auto loan = std::async(std::launch::async, [&] { return borrow(lender.c_str(), 60s); });
