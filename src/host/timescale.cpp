@@ -21,11 +21,13 @@ namespace {
 
 namespace fs = std::filesystem;
 using platform::Access;
-using TimescaleFile = transport::Checksummed<TimescaleRecord>;
+
+struct TimescaleFile {
+  transport::Checksummed<TimescaleRecord> record;  // By CLOCK_BOOTTIME.
+  Nanos steering;                                  // Of that clock, when the record was written.
+};
 
 constexpr const char* kFile = "timescale";
-// Each daemon makes the file anew, so its size tells whether the last one kept notes. Any others are stale.
-constexpr std::size_t kSizeWithNotes = sizeof(TimescaleFile) + 8;
 
 // A guest slews over a step of up to this much.
 constexpr double kLongestStepNs = 1e9;
@@ -43,26 +45,53 @@ std::uint64_t boot_of(std::uint64_t host_id) {
   return transport::identity_of(fmt::format("{}/{}/{}", platform::boot_id(), host_id, offsets.str()));
 }
 
-platform::Mapping map_in(const fs::path& folder, Access access) {
-  return {regions::open_entry(folder / kFile, access), folder / kFile, access, sizeof(TimescaleFile)};
+// How far steering has moved CLOCK_BOOTTIME from this reference's witness.
+Nanos steering_of_witness(const Reference& reference) {
+  return reference.is_device() ? read_clock(CLOCK_MONOTONIC) - read_clock(CLOCK_MONOTONIC_RAW) : Nanos{};
 }
 
-std::optional<TimescaleRecord> read_from(const fs::path& folder) try {
-  return map_in(folder, Access::kRead).as<TimescaleFile>().read();
+TimescaleRecord shifted(TimescaleRecord record, Nanos by) {
+  record.before += by;
+  record.after += by;
+  return record;
+}
+
+platform::Mapping map_in(const fs::path& folder, Access access, std::size_t size) {
+  return {regions::open_entry(folder / kFile, access), folder / kFile, access, size};
+}
+
+// Each daemon makes the file anew, and one of release 0.6.0 ends it after the record.
+bool is_short(const fs::path& folder) {
+  return platform::facts_of(folder / kFile).st_size != sizeof(TimescaleFile);
+}
+
+std::optional<TimescaleRecord> read_from(const fs::path& folder, Nanos present_steering) try {
+  const bool whole = !is_short(folder);
+  const auto mapping =
+      map_in(folder, Access::kRead, whole ? sizeof(TimescaleFile) : sizeof(TimescaleFile::record));
+  const auto& file = mapping.as<TimescaleFile>();
+  const auto record = file.record.read();
+  return record ? std::optional{shifted(*record, whole ? -file.steering : -present_steering)} : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }
 
+void write_to(const platform::Mapping& mapping, const TimescaleRecord& record, Nanos steering) {
+  auto& file = mapping.as<TimescaleFile>();
+  file.steering = steering;
+  file.record.write(shifted(record, steering));
+}
+
 // If the disk hangs, a new timescale begins, which is always safe. The guests have 3 s to be SYNCED.
-std::optional<TimescaleRecord> read_from_disk(const fs::path& folder) {
-  auto reading = platform::run_detached([folder] { return read_from(folder); });
+std::optional<TimescaleRecord> read_from_disk(const fs::path& folder, Nanos present_steering) {
+  auto reading = platform::run_detached([=] { return read_from(folder, present_steering); });
   return platform::is_ready(reading, std::chrono::seconds{1}) ? reading.get() : std::nullopt;
 }
 
 platform::Mapping create_in(const fs::path& folder) {
   regions::remove_entry(folder / kFile);
-  regions::create_entry(folder / kFile, {}, kSizeWithNotes, 0644);
-  return map_in(folder, Access::kWrite);
+  regions::create_entry(folder / kFile, {}, sizeof(TimescaleFile), 0644);
+  return map_in(folder, Access::kWrite, sizeof(TimescaleFile));
 }
 
 // A clock that cannot be set, and goes on through a suspend. CLOCK_BOOTTIME is steered with `tai`, by up to a
@@ -106,14 +135,14 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
       record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})),
       continuity_(record_, options.steering_limit_ppm) {
   // The disk's copy is written later, and so may be of a timescale that has ended.
-  auto earlier = read_from(options.regions);
+  auto earlier = read_from(options.regions, steering_of_witness(reference));
   const bool recent = earlier.has_value();
-  if (!earlier) earlier = read_from_disk(options.state);
+  if (!earlier) earlier = read_from_disk(options.state, steering_of_witness(reference));
   if (!earlier || earlier->boot != record_.boot) regions::AllowList(options.regions).note_complete();
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
   Reference::News& news = reference.news();
-  const bool stale = recent && platform::facts_of(options.regions / kFile).st_size != kSizeWithNotes;
+  const bool stale = recent && is_short(options.regions);  // The last daemon kept no notes.
   news.notes = open_notes(options.regions, record_.boot, stale);
   if (goes_on && reference.settable()) {
     const double most =
@@ -148,9 +177,10 @@ bool TimescaleKeeper::update() {
 }
 
 void TimescaleKeeper::keep() {
+  const Nanos steering = steering_of_witness(reference_);
   try {
     if (!in_folder_ || in_folder_->replaced()) in_folder_ = create_in(options_.regions);
-    in_folder_->as<TimescaleFile>().write(record_);
+    write_to(*in_folder_, record_, steering);
   } catch (const std::runtime_error&) {
     in_folder_.reset();  // The folder is gone or full, which the admission of guests reports.
   }
@@ -159,9 +189,9 @@ void TimescaleKeeper::keep() {
   const auto renewal = static_cast<std::uint64_t>(offset / std::chrono::milliseconds{250} +
                                                   (record_.before / std::chrono::minutes{10} << 40));
   // It needs no flush, since it is of no use after a reboot.
-  on_disk_.keep(record_.id + renewal, [folder = options_.state, record = record_] {
+  on_disk_.keep(record_.id + renewal, [folder = options_.state, record = record_, steering] {
     store::create_durable_folder(folder);
-    create_in(folder).as<TimescaleFile>().write(record);
+    write_to(create_in(folder), record, steering);
   });
 }
 

@@ -1,18 +1,28 @@
 #include "regions/replacement.h"
 
+#include "regions/allow_list.h"
 #include "regions/regions.h"
 #include "regions/repair.h"
 
 namespace cotime::regions {
 namespace {
 
-void void_if_region(const std::filesystem::path& path) try {
+std::optional<platform::Mapping> void_if_region(const std::filesystem::path& path) try {
   change_region(open_entry(path, platform::Access::kWrite), path, [&](transport::GuestRegion& region) {
     settle_consent(path, region);
     void_region(region);
   });
+  return map_unchecked<transport::GuestRegion>(path, platform::Access::kRead);
 } catch (const std::runtime_error&) {
-  return;  // No reader has a bound from such a file.
+  return std::nullopt;  // No reader has a bound from such a file.
+}
+
+// With no daemon to do that, it would pass for a lost one.
+void strike_off(const platform::Mapping& region) try {
+  const auto folder = region.path().parent_path();
+  if (exists(daemon_lock_path(folder))) AllowList(folder).forget(region);
+} catch (const std::runtime_error&) {
+  return;
 }
 
 }  // namespace
@@ -31,8 +41,10 @@ bool settle_consent(const std::filesystem::path& path, const transport::GuestReg
 }
 
 bool remove_region(const std::filesystem::path& path) {
-  void_if_region(path);
-  return remove_entry(path);
+  const auto voided = void_if_region(path);
+  const bool removed = remove_entry(path);
+  if (voided) strike_off(*voided);
+  return removed;
 }
 
 }  // namespace cotime::regions

@@ -80,7 +80,10 @@ def test_a_user_who_cannot_look_everywhere_fails_once_a_region_is_lost(plant, pr
     assert result.returncode == 1 and "as root" in result.stderr
 
 
-def test_a_region_that_was_duly_removed_is_no_loss(plant, press):
+@pytest.mark.parametrize("daemon_runs", [True, False])
+def test_a_region_that_was_duly_removed_is_no_loss(plant, press, daemon_runs):
+    if not daemon_runs:
+        plant.kill(plant.daemon)
     press.file.close()
     plant.on_host("provision", "press", "--remove")
     wait_for(lambda: mark_as_owner(plant, "--all").returncode == 0, 10, "the daemon to see the removal")

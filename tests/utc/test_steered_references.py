@@ -1,5 +1,6 @@
 """The daemon blames a steered reference for its own breaches, and for no other clock's."""
 
+import os
 import time
 
 from rig import wait_for
@@ -40,6 +41,19 @@ def test_the_disks_record_of_the_timescale_follows_small_steps(plant):
         time.sleep(2)
     plant.kill(plant.daemon)
     (plant.regions / "timescale").unlink()
+    host.start()
+    plant.boot("lathe")
+    assert plant.in_guest("lathe", "now")["epoch"] == epoch
+
+
+def test_a_ptp_device_keeps_its_timescale_from_a_record_that_lacks_the_steering(plant):
+    """Release 0.6.0 leaves such a one."""
+    host = Host(plant, "/dev/null")
+    epoch = plant.in_guest("press", "now")["epoch"]
+    host.upsets[SLEW_FROM] = raw_ns()
+    time.sleep(4.5)
+    plant.kill(plant.daemon)
+    os.truncate(plant.regions / "timescale", 128)
     host.start()
     plant.boot("lathe")
     assert plant.in_guest("lathe", "now")["epoch"] == epoch
