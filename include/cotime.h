@@ -272,11 +272,10 @@ typedef struct {
   int64_t age_ns;             /* Since the host last looked; COTIME_UNBOUNDED if the guest cannot tell. */
   double rate_ppm;            /* Of the system clock against the reference. */
   double steering_limit_ppm;
-  uint64_t steps;    /* Of the system clock, since the host daemon started. */
+  uint64_t steps;    /* Of the system clock, since the host's boot. */
   uint64_t breaches; /* Of the steering limit, likewise, steps aside. */
   cotime_source source;
-  uint64_t
-      utc_dropouts; /* Times that the host's translations left SYNCED, since the outage before its daemon. */
+  uint64_t utc_dropouts; /* Times that the host's translations left SYNCED, likewise. */
 } cotime_standing;
 
 /* Returns 0, or -ENODATA if the host has published nothing. */

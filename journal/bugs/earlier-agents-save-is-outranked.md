@@ -38,4 +38,4 @@ These were weighed on paper, and not built:
 ## How it ended
 
 It was not fixed. 0.6.0 offers no way back to 0.4.0, so the first history is no longer one of its own. The others need only programs of 0.4.0, and an upgrade cures them.
-Its test, `History.ASaveOfAnEarlierReleaseOutlastsAFailedOneOfThis`, went with the way back. It is in tests/store/histories_test.cpp at 96a5feb.
+Its test, `History.ASaveOfAnEarlierReleaseOutlastsAFailedOneOfThis`, is in tests/store/histories_test.cpp, and is expected to fail.

@@ -49,7 +49,7 @@ void alarm_unless_evidenced(const Reference& reference, const PortTable& port_ta
   const HostTime checked = evidence_of(reference).value_or(ReferenceEvidence{}).checked;
   for (const Member& member : port_table.members) {
     records::HostStatus& status = member.region().host_status;
-    if (status.host_time_ns > ns(checked)) status.raise_alarm();
+    if (status.host_time_ns > ns(checked)) status.raise_warning();
   }
 }
 

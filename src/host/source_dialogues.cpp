@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/endian/conversion.hpp>
 #include <cmath>
+#include <utility>
 
 namespace cotime::host {
 namespace {
@@ -184,8 +185,10 @@ SourceState SyncWatch::judge(const PtpReport& report, Nanos now) {
   constexpr int kMissedSyncs = 6;
   // A longer gap was an outage, and says nothing of the master's rate.
   constexpr Nanos kLongestGap = std::chrono::seconds{17};
+  // One that came while nobody asked may be of any age.
+  const bool unwatched = now - std::exchange(asked_, now) > records::kWordLasts;
   if (last_sync_ != report.last_sync) {
-    gap_ = last_sync_ ? std::min(now - seen_, kLongestGap) : Nanos{};
+    gap_ = last_sync_ && !unwatched ? std::min(now - seen_, kLongestGap) : Nanos{};
     last_sync_ = report.last_sync;
     seen_ = now;
   }

@@ -56,6 +56,7 @@ class SyncWatch {
 
  private:
   std::optional<std::int64_t> last_sync_;
+  Nanos asked_{};
   Nanos seen_{};  // When that was new.
   Nanos gap_{};   // Before it, if an earlier one was seen.
 };

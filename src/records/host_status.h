@@ -161,6 +161,9 @@ struct alignas(64) HostStatus {
   // The same where it could only not be read, and may have been right throughout.
   void warn_of_blindness() { alarm_with(Signal::kBlind, Signal::kOneWarning); }
 
+  // And where nothing is known of it either way.
+  void raise_warning() { alarm_with(0, Signal::kOneWarning); }
+
   // An alarm, and no guest has a bound until clear_alarm().
   void hold_alarm() { alarm_with(Signal::kHeld); }
   // Likewise, but before anything has happened, as when the host is about to suspend.

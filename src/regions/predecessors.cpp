@@ -95,11 +95,10 @@ class Search {
  private:
   [[nodiscard]] Predecessors::Hidden hidden() const {
     ListedFiles lost{folder_};
-    for (const fs::path& file : platform::entries_of(folder_)) {
-      if (const std::string name = file.filename();
-          name.starts_with(kGuestPrefix) || file == ring_path(folder_))
-        lost.tick_off(name, platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW).st_ino);
-    }
+    std::vector<fs::path> files = regions_in_folder();
+    files.push_back(ring_path(folder_));
+    for (const fs::path& file : files)
+      lost.tick_off(file.filename().native(), platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW).st_ino);
     for (const Predecessor& earlier : found_)
       lost.tick_off(std::string{kGuestPrefix} + earlier.guest, earlier.id.second);
     if (!lost.empty()) return Predecessors::Hidden::kLostRegion;
@@ -129,10 +128,28 @@ class Search {
 
   // A clone opens its own region by its original's alias, so no region that is in the folder is earlier.
   void list_present() {
-    for (const fs::path& file : platform::entries_of(folder_)) {
-      if (file.filename().string().starts_with(kGuestPrefix))
-        present_.insert(id_of(platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW)));
-    }
+    for (const fs::path& file : regions_in_folder())
+      present_.insert(id_of(platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW)));
+  }
+
+  // Without those that have been moved aside: to a name that no guest can have, or from a sought one's.
+  [[nodiscard]] std::vector<fs::path> regions_in_folder() const {
+    std::vector<fs::path> files = platform::entries_of(folder_);
+    std::erase_if(files, [this](const fs::path& file) {
+      const std::string name = file.filename();
+      if (!name.starts_with(kGuestPrefix)) return true;
+      const std::string guest = name.substr(kGuestPrefix.size());
+      return !is_guest_name(guest) ||
+             (sought_.guests && !sought_.guests->contains(guest) && was_sought_guests(file));
+    });
+    return files;
+  }
+
+  [[nodiscard]] bool was_sought_guests(const fs::path& file) const try {
+    const auto home = home_of(open_entry(file, platform::Access::kRead));
+    return home && !guest_at_home(home->file, "").empty();
+  } catch (const std::runtime_error&) {
+    return false;
   }
 
   [[nodiscard]] static bool has_its_name(const Candidate& candidate) {

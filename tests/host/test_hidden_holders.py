@@ -53,6 +53,16 @@ def test_a_container_that_knows_the_region_by_another_path_is_reached(plant, pre
     assert press.has_dated_marker() and press.signal() & VOID
 
 
+@pytest.mark.parametrize("who", ["--all", "press"])
+@pytest.mark.parametrize("suffix", ["~", ".old"])
+def test_a_region_that_a_copy_has_pushed_aside_is_reached(plant, press, who, suffix):
+    hold(plant, 0, mapping(press.path))
+    plant.kill(plant.daemon)
+    shutil.copy(press.path.rename(f"{press.path}{suffix}"), press.path)
+    cotime("mark", who, "--regions", plant.regions)
+    assert press.has_dated_marker()
+
+
 def test_a_process_whose_main_thread_has_ended_is_reached(plant, press):
     holder = hold(plant, 0, f"{mapping(press.path)}\nimport ctypes, threading\nprint(flush=True)\n"
                             "threading.Thread(target=signal.pause).start(); ctypes.CDLL(None).syscall(60, 0)")

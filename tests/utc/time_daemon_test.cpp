@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "host/source_dialogues.h"
 #include "library/translator.h"
 
 #include <random>
@@ -84,6 +85,18 @@ TEST_F(TimeDaemonsWord, StatesNoErrorFromBeforeASuspend) {
   for (int second = 0; second < 5; ++second) EXPECT_TRUE(states_no_error(after(1s)));
   write(31, 3);
   EXPECT_EQ(after(0s).max_error, 32us);
+}
+
+TEST(SyncWatch, ASampleThatCameWhileNobodyAskedShowsNoMaster) {
+  using enum records::SourceState;
+  host::SyncWatch watch;
+  const auto judge = [&](std::int64_t sync, Nanos now) {
+    return watch.judge({.last_sync = sync, .sync_interval = 1s}, now);
+  };
+  EXPECT_EQ(judge(1, 1s), kUnknown);
+  EXPECT_EQ(judge(2, 2s), kFollowing);
+  EXPECT_EQ(judge(3, 30s), kUnknown);
+  EXPECT_EQ(judge(3, 37s), kLost);
 }
 
 TEST(Standing, GrowsWithItsAgeAndRunsOutOnceNoDaemonLooks) {

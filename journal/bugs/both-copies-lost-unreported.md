@@ -1,0 +1,11 @@
+# A calibration that both disks lose is gone, and nothing says so
+
+**Found by** the design of [the two copies](../calibration-two-copies.md).
+
+**How it shows.** Both disks come back without a record before either has been repaired from the other, and no program that knew it still runs. `show` then says that there is none. The bound is not affected.
+
+**Cause.** There are two copies.
+
+**Why no fix is possible.** Two empty disks and a new region are exactly what a guest's first start has. A note that a record once existed would be a third copy, and could be lost with the others.
+
+**Test.** `Services.TheLossOfBothCopiesIsReported`, in tests/store, expected to fail.
