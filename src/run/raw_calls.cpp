@@ -42,6 +42,7 @@ class RawCall {
       case SYS_nanosleep:
         return uncancelled([&] { return ::nanosleep(pointer<timespec>(0), pointer<timespec>(1)); });
       case SYS_read:
+        if (Timer::find(number(0)) == nullptr) return pass_on();
         return uncancelled([&] { return ::read(number(0), pointer<void>(1), words_[2]); });
       case SYS_timerfd_settime:
         return ::timerfd_settime(number(0), number(1), pointer<itimerspec>(2), pointer<itimerspec>(3));

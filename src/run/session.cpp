@@ -1,7 +1,5 @@
 #include "run/session.h"
 
-#include <unwind.h>
-
 #include <cstdio>
 #include <cstdlib>
 
@@ -68,8 +66,6 @@ void say(const char* state, const char* cause) {
 [[gnu::constructor]] void start() {
   const KeptErrno kept;
   static_cast<void>(next_definition(0));
-  // A cancellation begins in the system's unwinder, and goes on in our copy, which must be set up by then.
-  _Unwind_Backtrace([](_Unwind_Context*, void*) { return _URC_END_OF_STACK; }, nullptr);
   const bool found = ledger() != nullptr;
   session.looked = true;
   if (!found) {

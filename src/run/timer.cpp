@@ -69,6 +69,7 @@ struct Timer::Due {
   std::optional<Aim> aim;  // Of the last. Empty if there is none.
   Tally* tally = nullptr;
   std::uint64_t settings = 0;
+  bool may_spin = false;
 };
 
 struct Timer::Setting {
@@ -239,7 +240,7 @@ void Timer::ring_for_next(int file, const Fix& fix, bool in_stages) {
   const Aim aim = loop_.aim_at(next_, fix);
   std::int64_t left = aim.left;
   rings_at_ = fix.kernel;  // It counts among the timers that run.
-  if (aim.on_tick) left += drift_over(left) - (period_ > kLeastSpare ? bell_lead(fix.kernel) : 0);
+  if (aim.on_tick) left += drift_over(left) - (spins_ ? bell_lead(fix.kernel) : 0);
   if (!aim.on_tick) left += slack_until(aim.time);
   ring_at(file, fix.kernel + (in_stages && left > kLongestStage ? left / 2 : left));
 }
@@ -260,6 +261,16 @@ bool Timer::is_cancelled(int file) const {
   if (next_ == INT64_MAX) return true;
   if (plain_time(&setting.it_interval) != 0) return program_now(CLOCK_MONOTONIC) + kLongestWait < next_;
   return plain_time(&setting.it_value) != 0 || is_ready(file);
+}
+
+// A thread that comes just before its tick may have been woken late, or been busy. Only its CPU time tells.
+bool Timer::has_time_to_spin(std::int64_t left) {
+  const Usage last =
+      std::exchange(usage_, {::pthread_self(), kernel_now() - read_clock(CLOCK_THREAD_CPUTIME_ID).count()});
+  const bool has_time =
+      !repeated_ || last.thread != usage_.thread || usage_.not_working - last.not_working >= kLeastSpare;
+  if (has_time) usage_.not_working -= std::max<std::int64_t>(left, 0);  // The spin is no work.
+  return has_time;
 }
 
 // Under the lock, after the kernel has counted `rings`. It sets the next bell now, so that no system call
@@ -285,6 +296,7 @@ Timer::Due Timer::take(int file, std::uint64_t rings, const Fix& fix, bool in_st
   next_ += count * period;
   loop_.keep_lead(aim.time);
   loop_.pass_to(next_ - period + loop_.delay());
+  spins_ = period > kLeastSpare && has_time_to_spin(aim.left - since_fix);
   ring_for_next(file, fix, false);
   // On CLOCK_BOOTTIME the kernel's count takes in a suspend.
   const std::int64_t slept = time_suspended() - suspended_;
@@ -294,7 +306,7 @@ Timer::Due Timer::take(int file, std::uint64_t rings, const Fix& fix, bool in_st
   }
   // The first expiry comes before the step that puts it on a tick.
   const bool counts = std::exchange(repeated_, true) || !aim.on_tick;
-  return {count, aim, counts ? &loop_.tally() : nullptr, settings_};
+  return {count, aim, counts ? &loop_.tally() : nullptr, settings_, spins_};
 }
 
 // Waits for the expiry that the kernel has announced, and turns its `count` into the program's. `bell` is the
@@ -330,7 +342,7 @@ Timer::Answer Timer::wait_for(int file, const Due& due, Aim aim) {
       return Answer::kInterrupted;
     }
     if (lost) aim.on_tick = aim.fix.trusted = false;
-    end = aim.approach(true);
+    end = aim.approach(due.may_spin);
     if (settings_ != due.settings) return Answer::kNotYet;
     if (end == Aim::End::kLost) aim.on_tick = aim.fix.trusted = false;
     if (end == Aim::End::kLost || end == Aim::End::kSignal) continue;

@@ -3,6 +3,8 @@
 // here.
 #pragma once
 
+#include <pthread.h>
+
 #include <atomic>
 #include <cstdint>
 #include <ctime>
@@ -45,6 +47,7 @@ class Timer {
   [[nodiscard]] bool is_shared() const;
   void ring_for_next(int file, const Fix& fix, bool in_stages);
   void ring_again(int file, bool in_stages);
+  [[nodiscard]] bool has_time_to_spin(std::int64_t left);
   [[nodiscard]] Due take(int file, std::uint64_t rings, const Fix& fix, bool in_stages);
   [[nodiscard]] Answer answer(int file, std::uint64_t& count, std::uint64_t bell, bool in_stages);
   [[nodiscard]] Answer wait_for(int file, const Due& due, Aim aim);
@@ -61,8 +64,13 @@ class Timer {
     std::int64_t width;
   } bell_{};  // When the kernel has really put it.
   std::int64_t suspended_ = 0;
+  bool spins_ = false;       // Else the bell rings at the tick itself.
   bool repeated_ = false;    // An expiry of this setting has been read.
   unsigned set_before_ = 0;  // So many forks.
+  struct Usage {
+    pthread_t thread;
+    std::int64_t not_working;  // From any origin.
+  } usage_{};                  // At the last read.
   Loop loop_;
 };
 

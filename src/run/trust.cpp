@@ -22,9 +22,14 @@ constinit std::atomic<Notice> unshared;  // For a process that the command canno
 constinit std::atomic<std::atomic<Notice>*> notice = &unshared;
 constinit std::atomic<std::uint64_t> last_stretch;
 
-// A length of 0 is all the rest.
-bool set_lock(int file, short kind, off_t start, off_t length) {
-  flock range{.l_type = kind, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+// It stays open for good. Its closing at exec() ends the lock, since the new program may have no loop.
+int open_ledger() {
+  const bool inherited = address.is_at(address.number);
+  return inherited ? ::fcntl(address.number, F_DUPFD_CLOEXEC, address.number / 2) : address.open();
+}
+
+bool lock_byte(int file, std::size_t place) {
+  flock range{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(place), .l_len = 1};
   return ::fcntl(file, F_SETLK, &range) == 0;
 }
 
@@ -61,11 +66,8 @@ bool send(int signal) {
 
 }  // namespace
 
-// A lock outlives exec(), and the new program may have no loop.
 void prepare_notice(const char* words) {
-  if (words == nullptr || ledger()->schedule.untrusted_signal == 0) return;
-  address = LedgerAddress::of(words);
-  if (address.is_at(address.number)) set_lock(address.number, F_UNLCK, 0, 0);
+  if (words != nullptr) address = LedgerAddress::of(words);
 }
 
 void enrol_for_notice(std::uint64_t loop) {
@@ -73,9 +75,9 @@ void enrol_for_notice(std::uint64_t loop) {
     return;
   const clock::Unobtrusive unobtrusive;
   auto& notices = ledger()->notices;
-  const int file = address.open();  // For good, since closing it would end the lock.
+  const int file = open_ledger();
   std::size_t place = file < 0 ? notices.size() : 0;
-  while (place < notices.size() && !set_lock(file, F_WRLCK, static_cast<off_t>(place), 1)) ++place;
+  while (place < notices.size() && !lock_byte(file, place)) ++place;
   notice = place < notices.size() ? &notices[place] : &unshared;
   *notice = unshared = Notice{.owner = static_cast<std::uint32_t>(loop)};
   last_stretch = 0;

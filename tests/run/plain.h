@@ -3,6 +3,7 @@
 #pragma once
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <string>
@@ -44,7 +46,7 @@ inline Nanos now() {
   Nanos seen = latest;
   const Nanos time = cotime::read_clock(CLOCK_MONOTONIC);
   require(time >= seen, "the clock went back");
-  latest.compare_exchange_strong(seen, time);
+  while (seen < time && !latest.compare_exchange_weak(seen, time)) continue;
   return time;
 }
 
@@ -67,6 +69,12 @@ inline void sleep_to(Nanos deadline) {
 // The next time of the program's clock at which the truth has this phase.
 inline Nanos time_with_phase(Nanos period, Nanos phase) {
   return ((truth() - phase) / period + 1) * period + phase + lead();
+}
+
+inline long sleeps() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
 }
 
 inline void set_timer(int timer, Nanos first, Nanos period, int flags = 0) {
@@ -96,13 +104,14 @@ inline void in_child(const std::function<void()>& work) {
   }
   int status = 0;
   while (::waitpid(child, &status, 0) != child) require(errno == EINTR, "no child");
-  require(status == 0, "a child failed or hung");
+  require(status == 0, WIFSIGNALED(status) ? ::strsignal(WTERMSIG(status)) : "a child failed");
 }
 
 // Becomes this program again, which run_case() then ends unless its clock has gone back.
 inline void execute_again() {
   std::array<char, 32> time{};
   static_cast<void>(std::snprintf(time.data(), time.size(), "%ld", now().count()));
+  static_cast<void>(std::signal(SIGUSR1, SIG_IGN));  // One may be on its way, and exec() drops the handler.
   ::execl("/proc/self/exe", "again", "after", time.data(), nullptr);
   require(false, "no exec");
 }

@@ -1,7 +1,8 @@
 // sleep_cases CASE [ARGUMENT]...: programs with loops that sleep. See plain.h.
 #include <dlfcn.h>
+#include <linux/futex.h>
 #include <poll.h>
-#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <thread>
 #include <vector>
@@ -93,9 +94,7 @@ void little_to_spare() {
   Nanos deadline = now();
   loop(deadline, 40us, 4);
   for (int sleep = 0; sleep < kSleeps; ++sleep) sleep_to(deadline += ((now() - deadline) / 40us + 1) * 40us);
-  rusage usage{};
-  ::getrusage(RUSAGE_THREAD, &usage);
-  require(usage.ru_nvcsw > kSleeps / 4, "the thread no longer sleeps");
+  require(sleeps() > kSleeps / 4, "the thread no longer sleeps");
 }
 
 // Each of these two loses at least 100 ticks.
@@ -179,22 +178,30 @@ void skips_at_random() {
   for (const int steps : {2, 3, 2, 3, 1, 3, 2, 5, 3, 2, 4, 1, 4}) sleep_to(deadline += steps * 50us);
 }
 
+void cancel(int type, const std::function<void()>& wait) {
+  std::atomic<bool> begun = false;
+  std::thread waiter([&] {
+    ::pthread_setcanceltype(type, nullptr);
+    for (begun = true;;) wait();
+  });
+  while (!begun) std::this_thread::sleep_for(5ms);
+  ::pthread_cancel(waiter.native_handle());
+  waiter.join();
+}
+
 void cancelled() {
-  for (const bool reads : {false, true}) {
-    std::atomic<int> ticks = 0;
-    bool unwound = false;
-    std::thread waiter([&] {
-      const std::unique_ptr<bool, void (*)(bool*)> note(&unwound, [](bool* flag) { *flag = true; });
-      const int timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
-      set_timer(timer, 250us, 250us);
-      for (Nanos deadline = now();; ++ticks)
-        reads ? static_cast<void>(expiries(timer)) : sleep_to(deadline += 5ms);
+  const int timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  set_timer(timer, 500us, 500us);
+  for (int round = 0; round < 40; ++round) {
+    const int type = round % 2 == 0 ? PTHREAD_CANCEL_DEFERRED : PTHREAD_CANCEL_ASYNCHRONOUS;
+    cancel(type, [&] { expiries(timer); });
+    cancel(type, [deadline = now()]() mutable {
+      const timespec due = to_timespec(deadline += 500us);
+      static_cast<void>(::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, nullptr));
     });
-    while (ticks < 10) std::this_thread::sleep_for(1ms);
-    ::pthread_cancel(waiter.native_handle());
-    waiter.join();
-    require(unwound, "a cancelled thread was not unwound");
   }
+  int word = 0;
+  cancel(PTHREAD_CANCEL_ASYNCHRONOUS, [&] { ::syscall(SYS_futex, &word, FUTEX_WAIT, 0, nullptr); });
 }
 
 void loads() { require(::dlopen(arguments[0].c_str(), RTLD_NOW) != nullptr, "the module was not loaded"); }

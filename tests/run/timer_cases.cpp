@@ -114,6 +114,17 @@ void put_off_through_a_duplicate() {
   take_expiries(4);
 }
 
+// It works until 40 us before each tick. Time in which it is kept off its CPU looks spare.
+void little_to_spare() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  set_timer(timer, next_expiry = now() + 200us, 200us, TFD_TIMER_ABSTIME);
+  const long before = sleeps();
+  for (int read = 0; read < 2000; ++read) {
+    for (next_expiry += expiries(timer) * 200us; now() < next_expiry - 40us;) continue;
+  }
+  require(sleeps() - before > 500, "the thread no longer sleeps");
+}
+
 void slow() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
   const Nanos first = now() + 100ms;
@@ -148,6 +159,7 @@ int main(int /*argc*/, char** argv) {
                          {"stopped_within_a_read", stopped_within_a_read},
                          {"put_off_within_a_read", put_off_within_a_read},
                          {"put_off_through_a_duplicate", put_off_through_a_duplicate},
+                         {"little_to_spare", little_to_spare},
                          {"slow", slow},
                          {"blocked_until_signalled", blocked_until_signalled}});
 }
