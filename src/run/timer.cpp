@@ -44,6 +44,9 @@ bool is_ready(int file) {
 class Timer::Lock {
  public:
   explicit Lock(const Timer& timer) : holder_(holders[&timer - timers.data()]) {
+    // A cancellation that is already on its way acts regardless, and the C library will not block its signal.
+    constexpr std::uint64_t kCancellation = std::uint64_t{1} << (__SIGRTMIN - 1U);
+    COTIME_NEXT(syscall)(SYS_rt_sigprocmask, SIG_BLOCK, &kCancellation, nullptr, sizeof kCancellation);
     for (pid_t nobody = 0;
          !holder_.compare_exchange_strong(nobody, self_) && ask(FUTEX_LOCK_PI_PRIVATE) != 0;)
       nobody = 0;

@@ -4,6 +4,10 @@ foreach(program IN ITEMS drawn periodic other_waits sleep_cases timer_cases)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
+add_executable(cancelled cancelled.c)
+target_link_libraries(cancelled PRIVATE Threads::Threads)
+set_target_properties(cancelled PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
 add_library(beneath SHARED beneath.cpp)
 target_link_libraries(beneath PRIVATE cotime_base ${CMAKE_DL_LIBS})
 set_target_properties(beneath PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

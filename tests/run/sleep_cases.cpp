@@ -1,8 +1,6 @@
 // sleep_cases CASE [ARGUMENT]...: programs with loops that sleep. See plain.h.
 #include <dlfcn.h>
-#include <linux/futex.h>
 #include <poll.h>
-#include <sys/syscall.h>
 
 #include <thread>
 #include <vector>
@@ -178,32 +176,6 @@ void skips_at_random() {
   for (const int steps : {2, 3, 2, 3, 1, 3, 2, 5, 3, 2, 4, 1, 4}) sleep_to(deadline += steps * 50us);
 }
 
-void cancel(int type, const std::function<void()>& wait) {
-  std::atomic<bool> begun = false;
-  std::thread waiter([&] {
-    ::pthread_setcanceltype(type, nullptr);
-    for (begun = true;;) wait();
-  });
-  while (!begun) std::this_thread::sleep_for(5ms);
-  ::pthread_cancel(waiter.native_handle());
-  waiter.join();
-}
-
-void cancelled() {
-  const int timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
-  set_timer(timer, 500us, 500us);
-  for (int round = 0; round < 40; ++round) {
-    const int type = round % 2 == 0 ? PTHREAD_CANCEL_DEFERRED : PTHREAD_CANCEL_ASYNCHRONOUS;
-    cancel(type, [&] { expiries(timer); });
-    cancel(type, [deadline = now()]() mutable {
-      const timespec due = to_timespec(deadline += 500us);
-      static_cast<void>(::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, nullptr));
-    });
-  }
-  int word = 0;
-  cancel(PTHREAD_CANCEL_ASYNCHRONOUS, [&] { ::syscall(SYS_futex, &word, FUTEX_WAIT, 0, nullptr); });
-}
-
 void loads() { require(::dlopen(arguments[0].c_str(), RTLD_NOW) != nullptr, "the module was not loaded"); }
 
 }  // namespace
@@ -227,7 +199,6 @@ int main(int argc, char** argv) {
                    {"begins_again_beside_its_like", begins_again_beside_its_like},
                    {"fraction", fraction},
                    {"skips_at_random", skips_at_random},
-                   {"cancelled", cancelled},
                    {"loads", loads},
                    {"executes", executes}},
                   beneath::began);

@@ -28,7 +28,7 @@ def start_locked(plant, *words):
 
 @pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "begins_again_beside_its_like", "stages",
                                   "executes", "little_to_spare", "fast_after_slow", "crowded 20", "crowded 1",
-                                  "pulses", "cancelled"])
+                                  "pulses"])
 def test_loops_that_sleep(press, case):
     assert report_of(press, SLEEPS, *case.split())["loops"]
 
@@ -67,6 +67,10 @@ def test_a_slow_loop_beside_a_fast_one_keeps_its_tick_through_a_marker(press):
     press.in_guest("press", "wait")
     process.stdin.close()
     assert process.wait(60) == 0
+
+
+def test_a_thread_may_be_cancelled_anywhere_in_a_replaced_call(press):
+    assert report_of(press, PREFIX / "tests/cancelled")["loops"]
 
 
 def test_a_module_may_wait_for_a_thread_as_it_is_loaded(press):
