@@ -102,7 +102,7 @@ Loops on `CLOCK_REALTIME` or `CLOCK_TAI` are reported and not moved. Moving them
 
 ## The rules for unusual programs
 
-The guide describes a program with one loop. These are the rules that we settled on for the rest.
+The guide describes a program with one loop. These are the rules that we first settled on for the rest. [One clock for a run](one-clock-for-a-run.md) has since replaced the threads' own steps.
 
 All threads and processes of a run see one clock, with these exceptions:
 

@@ -28,7 +28,8 @@ The timer could part from the schedule in one more way, which we found by readin
 | Give up a claim that was not foreseen, and go round again | Not tried. With a period shorter than the system call, no wait would end |
 | Set it again after such a claim, and judge the tick by a new reading | Chosen. Without that reading, a tick could say ON_TIME though the system call had made it late |
 
-**What is left.** A loop whose tick another thread takes first waits for the next one, as any waiter does. And the timer is set by a span, so a thread that loses its CPU just before that call makes it ring late by as much. The tick then says LATE.
+**What is left.** A loop whose tick another thread takes first waits for the next one, as any waiter does.
+The timer was at first set by a span, so a thread that lost its CPU just before that call made it ring late. It now gets an absolute time, as `RingsInTimeThoughTheThreadLostItsCpuAsItSetTheTimer` shows.
 
 **Tests.** `CycleInALoop.DoesNotRingForATickThatCameDueWithinTheLastWait`, `CountsTheTimeThatSettingTheTimerAgainTakes` and `RingsForTheFirstTickOfAScheduleThatABackupStartedAgain`, in tests/clock/cycle_test.cpp.
 The first two move the counter from within `timerfd_settime`. All three failed before the fix.

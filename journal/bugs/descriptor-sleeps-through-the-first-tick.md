@@ -1,0 +1,13 @@
+# A cycle's descriptor slept through the first tick after the clock was set
+
+**Found by** the tester of unchanged programs and the library.
+
+**How it showed.** An 8 s cycle got its second tick first, with `missed` 0.
+
+**Cause.** While the clock was untrusted, the timer was set a whole period ahead.
+
+**Fix.** It rings every 100 ms then, and the wait returns with no tick. That also covers a frozen pause and a move. The agent cannot ring it, since it knows no reader's descriptors.
+
+**Cost.** An event loop on a slow cycle gets more UNTRUSTED results. A first tick within 100 ms of the recovery may still be passed over.
+
+**Test.** `CycleAtBoot.RingsForTheFirstTickAfterTheClockIsSet`, in tests/clock/cycle_test.cpp.

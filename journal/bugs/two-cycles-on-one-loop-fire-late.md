@@ -1,0 +1,12 @@
+# Two cycles on one event loop fired out of order
+
+**Found by** the tester of the clients.
+
+**How it showed.** With ticks 100 µs apart, 46% of the first cycle's were LATE.
+
+**Cause.** Each descriptor took the other's spin for slowness, and lengthened its lead until it rang first.
+
+**Fix.** A thread notes the next ticks of up to eight cycles. A descriptor rings no sooner than another's earlier tick, and learns nothing from such a ring.
+One lead for both would order the rings, but a loop on `poll` that finds both ready takes them in its own order.
+
+**Test.** `Cycle.RingsNoSoonerThanAnEarlierTickOfTheSameLoop`, in tests/clock/cycle_test.cpp.
