@@ -37,8 +37,10 @@ endforeach()
 cotime_pytest(guide_steps long PROCESSORS 2 FIXTURES_REQUIRED packages)
 set_property(TEST packaging_release_upgrade packaging_kept_release packaging_guide_steps
   APPEND PROPERTY FIXTURES_REQUIRED old_packages)
-cotime_pytest(last_release long PROCESSORS 4 FIXTURES_REQUIRED packages)
-set_property(TEST packaging_last_release APPEND PROPERTY FIXTURES_REQUIRED last_packages)
+foreach(name IN ITEMS last_release last_release_guest_first)
+  cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages COST 2000)
+  set_property(TEST packaging_${name} APPEND PROPERTY FIXTURES_REQUIRED last_packages)
+endforeach()
 cotime_pytest(mixed_releases "live;long" PROCESSORS 4 FIXTURES_REQUIRED packages)
 set_property(TEST packaging_mixed_releases APPEND PROPERTY FIXTURES_REQUIRED old_packages)
 cotime_pytest(mixed_readers long PROCESSORS 2 FIXTURES_REQUIRED packages)
@@ -49,7 +51,7 @@ cotime_pytest(priorities long PROCESSORS 4 FIXTURES_REQUIRED packages)
 
 # CTest starts the test of highest cost first. These take minutes and must wait for the packages, so a run would
 # otherwise end with them alone.
-set_tests_properties(packaging_release_upgrade packaging_kept_release packaging_last_release PROPERTIES COST 2000)
+set_tests_properties(packaging_release_upgrade packaging_kept_release PROPERTIES COST 2000)
 set_tests_properties(packaging_priorities packaging_guide_steps PROPERTIES COST 1500)
 set_tests_properties(packaging_carriers packaging_host_boot packaging_mixed_releases packaging_moves
   packaging_real_time packaging_units PROPERTIES COST 500)

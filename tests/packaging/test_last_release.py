@@ -27,10 +27,7 @@ def install_in_guest(plant, release):
     assert [event["cause"] for event in plant.in_guest("events --last 0")][:len(logged)] == logged != []
 
 
-@pytest.mark.parametrize("order", [(Plant.install_on_host, install_in_guest),
-                                   (install_in_guest, Plant.install_on_host)],
-                         ids=["host_then_guest", "guest_then_host"])
-def test_an_application_notices_nothing_either_way(order, start, shared, monkeypatch):
+def go_there_and_back(order, start, shared, monkeypatch):
     monkeypatch.setitem(RELEASES, "old", LAST)
     plant = Plant(start, shared)
     note_if_synced_is_not_judged()
@@ -43,3 +40,7 @@ def test_an_application_notices_nothing_either_way(order, start, shared, monkeyp
             tally = plant.judge.watch(1)
             assert_undisturbed(tally if CAN_SYNC else tally | {"synced": tally["bounded"]}, before,
                                f"{step.__name__}, {release}")
+
+
+def test_an_application_notices_nothing_if_the_host_goes_first(start, shared, monkeypatch):
+    go_there_and_back((Plant.install_on_host, install_in_guest), start, shared, monkeypatch)
