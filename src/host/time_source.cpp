@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
-#include <sys/ioctl.h>
 
 #include <charconv>
 #include <cstdlib>
@@ -14,7 +13,6 @@
 #include "library/translator.h"
 #include "monitor/describe.h"
 #include "platform/descriptor.h"
-#include "platform/file_facts.h"
 #include "platform/socket_address.h"
 
 namespace cotime::host {
@@ -63,11 +61,6 @@ class SocketPeer final : public Peer {
   }
 
   [[nodiscard]] int error() const { return error_; }
-
-  [[nodiscard]] bool all_is_read() const {
-    int unread = 0;
-    return error_ == EAGAIN && ::ioctl(socket_.get(), TIOCOUTQ, &unread) == 0 && unread == 0;
-  }
 
   // A peer is silent only if it is there.
   [[nodiscard]] TimeSource verdict(const TimeSource& heard) const {
@@ -148,23 +141,15 @@ class SourceAsker {
       report.source = ptp4l.verdict(report.source);
       return report;
     };
-    const std::uint64_t socket = platform::imprint_of(platform::facts_of(addresses_.ptp4l));
     const PtpReport report = ask();
-    if (report.source.state != SourceState::kSilent) {
-      answered_ = socket;
-      return report;
-    }
+    if (report.source.state != SourceState::kSilent) return report;
     // An abstract name means nothing to a ptp4l in another network namespace.
     const char* const folder = std::getenv("RUNTIME_DIRECTORY");
     const std::string path =
         folder != nullptr ? std::string{folder} + "/replies" : addresses_.ptp4l + ".cotime";
     const std::string tried = std::exchange(tries_path_, !tries_path_) ? path : "";
-    if (SocketPeer search(addresses_.ptp4l, tried); !find_ptp_domain(search, domain_)) {
-      // One that reads every question and has never answered is a transparent clock, which is no fault.
-      return socket != answered_ && search.all_is_read() ? PtpReport{} : report;
-    }
+    if (SocketPeer search(addresses_.ptp4l, tried); !find_ptp_domain(search, domain_)) return report;
     reply_path_ = tried;
-    answered_ = socket;
     return ask();
   }
 
@@ -192,7 +177,6 @@ class SourceAsker {
   std::string reply_path_;
   bool tries_path_ = false;  // In the next search.
   SyncWatch syncs_;
-  std::uint64_t answered_ = 0;  // The imprint of the last socket at which ptp4l did.
 };
 
 }  // namespace

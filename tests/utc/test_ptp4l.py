@@ -1,6 +1,5 @@
 """What the daemon makes of the real ptp4l's answers, in the set-ups that plants use."""
 
-import signal
 import subprocess
 import sys
 import time
@@ -65,14 +64,12 @@ def test_a_grandmaster_that_stands_by_follows_its_own_source(site):
 def test_no_question_gets_onto_the_network_through_a_transparent_clock(site):
     (near, far), (onward, _) = site.cable(), site.cable()
     site.grandmaster(far)
-    clock = site.ptp4l(near, "-i", onward, "--clock_type=E2E_TC", "--priority1=254")
+    site.ptp4l(near, "-i", onward, "--clock_type=E2E_TC", "--priority1=254")
     tap = site.plant.start(*site.inside, "timeout", 60, sys.executable, "-c", MANAGEMENT_FRAMES, far,
                            stdout=subprocess.PIPE)
     assert tap.stdout.readline()
     site.daemon()
     assert tap.stdout.readline() == b"0\n"
-    site.wait_for("unknown")
-    clock.send_signal(signal.SIGSTOP)
     site.wait_for("silent")
 
 
