@@ -6,7 +6,8 @@
 
 **Cause.** The agent used the consent by starting afresh, which releases no handle. It then dropped the consent, which named an epoch that it no longer knew.
 
-**Fix.** The agent takes that epoch from the bequest. A host's consent for the epoch of lost files also releases the handles, as the guest's own did.
+**Fix.** The agent takes that epoch from the bequest. A clock that starts afresh by the host's consent then releases the handles, as it did by the guest's own.
+The first fix did so after any loss, and the tester of the fixes saw a needless consent begin an epoch.
 If the region is lost too, nothing tells a standing consent of the host's from a spent one. Order then comes first, and `cotime new-epoch --force` releases the handles.
 
 **Test.** `KeptConsents.TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead`.

@@ -18,3 +18,7 @@ It takes no race: a handle that reads nothing between the two losses shows it ev
 **Cost.** One more `stat` in each failed try to follow. A leap that is marked only in a newer region puts such a handle ahead, [as it does the others](handles-disagree-after-a-loss.md).
 
 **Tests.** `AnyLoss.AfterAnotherLeavesNoHandleStandingForWantOfADaemon`, `Loss.AHandleThatRunsOnAloneTakesNoMarkedLeap`, and `test_a_handle_that_slept_through_a_page_runs_on_while_the_next_has_no_time` on the real programs. The audit excuses the case no longer.
+
+**Open again since the [ceiling](../ceiling.md),** which removed that fix. A handle whose files have ended, and that cannot open the new ones, rises only as an agent raises its old ceiling. It is then below the others, with no bound and in a private epoch. Soaks with lost files still show that.
+Its markers may be going to a region that it cannot see, so if it ran on, a marked leap would leave it ahead for as long. One that has only [found its region's name gone](resumed-agent-publishes-on-lost-files.md) does run on.
+`Order.NorIsItBelowTheOthersWhileItCannotFollow` is expected to fail.

@@ -27,8 +27,8 @@ clock::Consent ConsentKeeper::begin_round(const clock::EpochNote& note, transpor
   // A clock that has never been set has claimed no boot.
   const bool is_ours = (given->boot == note.boot || given->boot == 0) &&
                        (given->epoch == note.epoch || (given->epoch == note.former && note.former != 0));
-  // New files may have begun lower than the handles stand, and then leave the clock no step to take.
-  const bool handles = standing.handles || given->epoch != note.epoch;
+  // A clock that starts afresh has no step to take, but the lost one's handles have.
+  const bool handles = standing.handles || (note.epoch == 0 && given->epoch != 0);
   return is_ours ? clock::Consent{true, handles, given->id} : standing;
 }
 

@@ -114,7 +114,7 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   }
   // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
   const records::Dated& date = view.marked;
-  if (had_time_ && !reach && date.timescale != 0 && date.time >= view.host.time)
+  if (had_time_ && !reach && !ours && date.timescale != 0 && date.time >= view.host.time)
     reach = {date.time, date.timescale, date.timescale};
   if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),

@@ -496,6 +496,18 @@ TEST_F(Order, AHandleThatLookedForTheNewPageTooSoonIsNotBelowOneThatHasFollowed)
   EXPECT_GE(now(clock).time_ns, followed.time_ns);
 }
 
+TEST_F(Order, NorIsItBelowTheOthersWhileItCannotFollow) {
+  hand_over();
+  const Handle other = rig.open();
+  fs::rename(rig.page, rig.folder / "unnamed");
+  rig.advance(10ms);
+  const cotime_reading followed = now(other);
+  ASSERT_EQ(followed.status, COTIME_SYNCED);
+  const cotime_reading stranded = now(clock);
+  ASSERT_TRUE(is_private(stranded.epoch) && distrusted(stranded));
+  known_bug("stranded-handle-stands", stranded.time_ns >= followed.time_ns);
+}
+
 TEST_F(Order, NorHasItClimbedAboveTheNewClockMeanwhile) {
   rig.mark();
   hand_over();

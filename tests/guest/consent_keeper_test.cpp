@@ -135,11 +135,13 @@ TEST_F(KeptConsents, TheHostsOutlastsALossBeforeAnyAgentHasReadIt) {
   fs::remove(rig.page);
   restart();
   EXPECT_TRUE(stands());
+  EXPECT_FALSE(note().consent.handles) << "if it proves needless, it must begin no epoch";
 }
 
 TEST_F(KeptConsents, TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead) {
   consent_on_host();
   rig.host_status().consented_timescale = kTimescale;
+  rig.mark();
   fs::remove(rig.page);
   fs::remove(ceiling);
   restart();
