@@ -164,7 +164,11 @@ std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::st
     guest.cause = Thread{}.cause;
     // Releases up to 0.4.0 named no guest.
     for (Thread* const ended : {&guest, &guests[""]}) {
-      for (const std::size_t line : std::exchange(ended->open, {})) periods[line].until = own.until;
+      for (const std::size_t line : std::exchange(ended->open, {})) {
+        // The system clock may have been set back since.
+        periods[line].until =
+            std::max(own.until, clamped(number_in(events[line], "logged_utc_ns").value_or(0)));
+      }
     }
   }
   for (const auto& [name, guest] : guests) {

@@ -265,7 +265,8 @@ bool add_any_step(std::vector<Stretch>& stretches, const Stretch& look, Nanos ut
   const Nanos then = look.period.until;
   const Nanos step = boot.id == look.counts.run ? boot.utc - look.offset : std::min(utc - then, Nanos{});
   if (std::chrono::abs(step) <= kLeastStep) return false;
-  add_note(stretches, {then, clamped(Int128{utc.count()} - step.count())}, Stretch::Kind::kPassEnds);
+  add_note(stretches, {then, clamped(Int128{utc.count()} - step.count())}, Stretch::Kind::kPassEnds,
+           Reason::kNone, static_cast<std::uint32_t>((then - look.offset) / 1s + 1));
   add_note(stretches, {clamped(Int128{then.count()} + step.count()), utc}, Stretch::Kind::kPassBegins);
   return true;
 }

@@ -65,7 +65,8 @@ struct Stretch {
   Period period{{}, {}};
   Kind kind = Kind::kDoubted;
   Reason reason = Reason::kNone;
-  // Tells one kOutside from another, and counts the guests of a kRoll. Release 0.6.0 left 0 in all others.
+  // Tells one kOutside from another, counts the guests of a kRoll, and gives the seconds from the machine's
+  // boot to a kPassEnds. Release 0.6.0 left 0 in all others.
   std::uint32_t tag = 0;
   // The record is complete up to `reached`. These were the counts, and the system clock less the reference.
   HostTime reached{};

@@ -53,6 +53,10 @@ std::vector<Pass> passes_of(const std::vector<Stretch>& record) {
                               Rank::kWrong,  Rank::kDoubted, Rank::kUnproved};
   std::vector<Pass> passes(1);
   for (const Stretch& stretch : record) {
+    // The guest may have run before its record began.
+    if (stretch.kind == Stretch::Kind::kPassEnds && passes.size() == 1)
+      passes[0].span.take_in({clamped(Int128{stretch.period.since.count()} - Nanos{stretch.tag * 1s}.count()),
+                              stretch.period.since});
     if (stretch.kind == Stretch::Kind::kPassBegins) passes.emplace_back();
     // These two may be dated by the pass before. Release 0.6.0 ended a pass with its doubt.
     if (stretch.kind != Stretch::Kind::kWrong &&

@@ -39,10 +39,9 @@ class EventLog final : public Service {
     for (nlohmann::json& event : changes_.observe(round.report, round.recent, round.samples)) {
       only_booted_ &= std::ranges::count(kCausesInABoot, event["cause"].get<std::string>()) > 0;
       if (!name_.empty()) event["guest"] = name_;  // Guests that are processes may share a state folder.
-      event["logged_utc_ns"] = utc_now().count();
-      const Nanos age = read_clock(CLOCK_MONOTONIC) - round.checked_at;
-      event["age_ns"] = (age + events::kDatingError).count();
-      if (!write_from_) write_from_ = round.checked_at + kFresh;
+      const Nanos age = age_of(round.report);
+      event["age_ns"] = age.count();
+      if (!write_from_) write_from_ = read_clock(CLOCK_MONOTONIC) + kFresh + round.report.period - age;
       writer_.add(name_, std::move(event));
     }
     if (events::has_news(std::exchange(logged_, round.report), round.report)) record(round.report);
@@ -66,6 +65,14 @@ class EventLog final : public Service {
     const Nanos boot = rounds::boot_of_all(*host);
     const Nanos turn = boot + rounds::spread_over(boot, static_cast<std::uint16_t>(host->port));
     return read_clock(CLOCK_MONOTONIC) < started_ + turn;
+  }
+
+  // The most by which that round precedes its line. The next round may be overdue.
+  [[nodiscard]] Nanos age_of(const records::GuestReport& round) const {
+    const records::GuestReport newest = context_.report();
+    const records::Dated now = reference_now();
+    return std::max(newest.epoch == round.epoch ? newest.time - round.time : kIdlePeriod, Nanos{}) +
+           std::max(newest.period, now.timescale == 0 ? Nanos{} : now.time - newest.time);
   }
 
   // The record follows the log.

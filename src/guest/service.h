@@ -38,7 +38,6 @@ struct RoundRecord {
   void add(const ptp::Sample& sample) { recent[samples++ % recent.size()] = sample; }
 
   records::GuestReport report;
-  Nanos checked_at{};      // By CLOCK_MONOTONIC, just before the report's time.
   records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
   clock::Disruption disruption = clock::Disruption::kNone;
   sync::FailureRecord failures;

@@ -7,7 +7,6 @@
 #include <cstdlib>
 #include <utility>
 
-#include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "events/status_changes.h"
 #include "guest/counter_watch.h"
@@ -130,12 +129,10 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   if (const NumberedCalibration& offer = offered_.value();
       std::exchange(offer_adopted_, offer.number) != offer.number)
     machine_.synchronizer().adopt(offer.calibration);
-  const Nanos checking_at = read_clock(CLOCK_MONOTONIC);
   const bool found = disrupted();
   // The round's samples may be from beyond a marker too, and there is no page to publish on.
   if (!writer_.has_looked()) return machine_.on(rounds::Published{published_time(), writer_.counter().now()});
   faults_.looked(platform::Look::kBeforeSteering);
-  round_.checked_at = checking_at;
   return machine_.on(rounds::Checked{found, writer_.current(), writer_.next_switch()});
 }
 

@@ -94,6 +94,13 @@ TEST_F(GuestHistoryTest, ALineThatAHeldClockDatesLateIsListedForAllOfItsDropout)
   EXPECT_EQ(guest_history(state.path(), "", {{107s, 110s}}).events.size(), 1);
 }
 
+TEST_F(GuestHistoryTest, ALineIsListedThoughTheClockIsSetBackBeforeTheNext) {
+  leave(105s);
+  const nlohmann::json line{{"to", "SYNCED"}, {"age_ns", 0}, {"logged_utc_ns", Nanos{50s}.count()}};
+  append_events(state.path(), {line.dump()}, 1 << 20);
+  EXPECT_EQ(guest_history(state.path(), "", {{105s, 105s}}).events.size(), 1);
+}
+
 TEST_F(GuestHistoryTest, LinesThatGiveNoAgeAreDatedByThePromptest) {
   const auto log = [&](Nanos time, Nanos logged, nlohmann::json line) {
     line.update({{"time_ns", time.count()}, {"logged_utc_ns", logged.count()}, {"epoch", 1}});

@@ -287,6 +287,14 @@ TEST_F(RecordTest, AStepAfterAGuestHasLeftPutsNoneOfItsTimeInDoubt) {
   EXPECT_EQ(story(), "good 100, not_watched 200");
 }
 
+TEST_F(RecordTest, TheFirstPassBeganBeforeTheRecordDid) {
+  boot_id = 1;
+  look(110s);
+  offset = -50s;
+  for (const Nanos time : {111s, 112s, 200s}) look(time);
+  EXPECT_EQ(judge(claims_of(record), {90s, 95s}).at(0).verdict, Verdict::kUnknown);
+}
+
 TEST_F(RecordTest, AReaderFindsAStepThatNoWriterSaw) {
   const ScratchFolder folder;
   boot_id = 1;

@@ -81,10 +81,12 @@ TEST_F(LogInACrowd, ADropoutDoesNotWaitForTheCrowd) {
 
 TEST_F(LogInACrowd, ALineSaysHowLongItsRoundHasWaited) {
   round_.report.dropouts = 1;
-  round_.checked_at = read_clock(CLOCK_MONOTONIC) - std::chrono::seconds{30};
+  round_.report.epoch = 1;
+  round_.report.error = Nanos{2000};
+  round_.report.paired_counter = RawTime{std::chrono::seconds{-5}};
   show(clock::Status::kHoldover);
   tick_until_written(3);
-  EXPECT_GE(events::read_events(options_.state).back().at("age_ns"), 30'000'000'000);
+  EXPECT_GE(events::read_events(options_.state).back().at("age_ns"), 5'000'000'000);
 }
 
 // The counter has stood still for 30 s, and the report is from before that.
