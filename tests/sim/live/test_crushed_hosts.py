@@ -15,7 +15,9 @@ def test_every_guest_is_synced_within_3_s_and_stays(tmp_path):
     (tmp_path / "host.toml").write_text(host(6 * CORES, CORES, 20) + LOOPS + pause_and_restart(5, 10))
     with Lab(tmp_path, cores_for_a_run=CORES + 1) as lab:
         run = lab.start("out", tmp_path / "host.toml").result()
-    assert not run.broken() & {"never_backwards", "synced_within_1us", "holdover_honest"}, run.output
+    assert run.broken() <= {"recovery_3s"}, run.output
+    # The loops starve the simulator too.
+    assert all("this machine is too small" in failure for failure in run.report["failures"]), run.output
     with the_bug():
         assert_back_within_3_s(run, 3)
         assert run.report["worst"]["dropouts"]["value"] == 0, run.output
