@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "rounds/glances.h"
+#include "support/known_bug.h"
 
 namespace cotime::rounds {
 namespace {
@@ -341,6 +342,15 @@ TEST(AgentMachine, AGuestKeepsItsRateIfThatIsSetOrThereIsNoCrowd) {
     world.host.least_period = least_period(guests);
     EXPECT_GT(world.run_for(2s).served, 2s / kTick - 4) << guests;
   }
+}
+
+TEST(AgentMachine, AnOwnOscillatorIsCheckedEvery9MsInACrowd) {
+  World world(kTick, true);
+  world.counter_ahead = 5h;
+  world.host.least_period = least_period(350);
+  world.run_for(5s);
+  ASSERT_GT(world.margin(), 0ns);
+  known_bug("own-oscillator-is-wrong-for-longer", world.time_until_served() <= 9ms);
 }
 
 TEST(AgentMachine, ObeysTheRateLimit) {

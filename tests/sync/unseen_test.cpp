@@ -16,6 +16,16 @@ TEST(Unseen, AJumpWithNoMarkerEndsSyncedAtOnce) {
   known_bug("unannounced-jump-is-synced-and-wrong", rig.reading().status != clock::Status::kSynced);
 }
 
+TEST(Unseen, AStepOfTheRateCostsLessThanARoundTrip) {
+  Rig rig(1);
+  rig.world.to_host = rig.world.to_guest = [](World&, Path) { return 100; };
+  rig.run(3);
+  rig.world.ppm += 400;
+  rig.run_without_agent(1e-6);  // One period.
+  ASSERT_EQ(rig.reading().status, clock::Status::kSynced);
+  known_bug("large-step-of-rate-outruns-a-round-trip", Nanos{rig.error()} < rig.reading().error + 200ns);
+}
+
 // The counter jumps in an outage, and the daemon's first answers take `delay` each way.
 bool takes_back_the_jump(Nanos delay) {
   Rig rig(1);
