@@ -71,6 +71,8 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Putting unchanged programs on one schedule](unchanged-programs.md)
 - [The bridge pairs the two clocks around each batch](bridge.md)
 - [Python at plant rates](python.md)
+- [One clock for a run](one-clock-for-a-run.md)
+- [A replaced call keeps its contract](replaced-calls.md)
 
 ## UTC, and other clocks
 
@@ -109,6 +111,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Units that restart inside the ride-through](systemd-units.md)
 - [Talking to systemd without its library](systemd-notify.md)
 - [Keeping one resource's trouble to itself](containing-faults.md)
+- [No news is not good news](no-news.md)
 
 ## Checking the promises
 
@@ -129,9 +132,11 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Tests that get one try](ci.md)
 - [A test run that fits on two cores](build-time.md)
 - [The check before release 0.6.0](release-check.md)
+- [A second reading of the proofs and attempts](proofs-second-reading.md)
 
 ## Figures
 
+- [What the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md)
 - [The goals, measured beside 0.5.0](goal-figures.md)
 - [Against the baseline](against-baseline.md)
 - [The baseline](baseline.md)

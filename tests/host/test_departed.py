@@ -1,7 +1,9 @@
 """Regions that guests have left behind."""
 
+import time
+
 from known_bug import known_bug, the_bug
-from rig import cotime, wait_for
+from rig import wait_for
 
 MOST_GUESTS = 4096
 HEADER_BYTES = 16
@@ -20,5 +22,7 @@ def test_a_new_guest_is_served_beside_the_regions_of_4096_that_have_left(plant):
     plant.start_agent("press")
     plant.wait_until("first", "SYNCED")
     wait_for(plant.clock("press").exists, 20, "clock page")
+    time.sleep(3)
+    status = plant.in_guest("press", "now")["status"]
     with the_bug():
-        cotime("wait", "--clock", plant.clock("press"), "--timeout", 3)
+        assert status == "SYNCED"

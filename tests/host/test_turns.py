@@ -74,8 +74,11 @@ def test_so_are_those_of_a_daemon_with_no_priority(plant):
     boot_beside_loops(plant, 2, 1_000_000, 0.8, "--rescue-priority", 0)
     for _ in range(8):
         cotime("mark", "--all", "--regions", plant.regions)
+        time.sleep(3)
+        statuses = {plant.in_guest(name, "now")["status"] for name in plant.agents}
+        assert plant.daemon.poll() is None
         with the_bug():
-            await_return(plant)
+            assert statuses == {"SYNCED"}
 
 
 def test_a_core_has_real_time_turns_for_one_responder_whatever_a_guest_says(plant):

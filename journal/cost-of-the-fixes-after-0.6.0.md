@@ -1,0 +1,34 @@
+# What the fixes after 0.6.0 cost
+
+0.6.0 (b732e95c) and ef115d15 ran in turn, three times each, on an AMD EPYC VM with 32 vCPUs that ran nothing else:
+
+    scripts/bench --brief --seconds 6 goal/512/crashes goal-own/512/boot goal-own/24/on-8 goal-own/128/on-2 \
+      goal-own/loops/staggered goal/reads
+
+[Performance](../docs/performance.md#method) describes the loads. No guest dropped out in any run, and the worst true error was 161 ns. A cell has all three runs.
+
+| | | 0.6.0 | with the fixes |
+|---|---|---|---|
+| 512 shared on 32 cores, with crashes | boot, s | 0.47, 0.61, 0.53 | 0.51, 0.52, 0.55 |
+| | pause | 0.27, 0.19, 0.31 | 0.28, 0.42, 0.19 |
+| | restart | 0.27, 0.24, 0.27 | 0.24, 0.24, 0.24 |
+| | CPU, % | 147, 174, 178 | 172, 171, 179 |
+| 512 own on 32 | boot, s | 0.53, 0.55, 0.61 | 0.64, 0.55, 0.59 |
+| | pause | 0.19, 0.20, 0.18 | 0.20, 0.22, 0.20 |
+| | restart | 0.29, 0.33, 0.27 | 0.23, 0.27, 0.25 |
+| | CPU, % | 152, 168, 171 | 177, 172, 178 |
+| 24 own on 8 | boot, s | 0.19, 0.19, 0.21 | 0.17, 0.23, 0.22 |
+| | pause | 0.14, 0.15, 0.15 | 0.15, 0.15, 0.13 |
+| | CPU, % | 21.8, 22.4, 22.4 | 23.2, 23.0, 22.8 |
+| 128 own on 2 | boot, s | 1.31, 1.25, 1.38 | 1.27, 1.42, 1.15 |
+| | pause | 0.30, 0.36, 0.43 | 0.31, 0.45, 0.38 |
+| | CPU, % | 100, 95, 94 | 114, 106, 94 |
+| 24 own beside staggered loops | boot, s | 1.02, 0.87, 0.77 | 1.46, 0.79, 0.78 |
+| | restart | 0.31, 0.34, 0.35 | 0.48, 0.43, 0.35 |
+| | a controller's longest hold-up, ms | 19.4, 1.4, 1.9 | 1.5, 1.8, 1.6 |
+| a read by one thread, over `clock_gettime` | | 1.18, 1.18, 1.18 | 1.16, 1.16, 1.16 |
+
+So CPU rose by some 3 to 5% on own oscillators, and by about a tenth with 128 guests on two cores. We take the first for the responders' [look at their own wait](bugs/fast-loops-keep-guests-unserved.md), and the second for [one raised responder on each core](bugs/turns-add-up-on-a-core.md). Neither was measured by itself.
+A restart beside staggered loops takes about 0.1 s longer. The other differences lie within the spread of the runs.
+
+Fixes that came after ef115d15 are not in these figures.
