@@ -15,6 +15,6 @@ In an outage the reference goes on, and guests go on giving bounded readings. An
 
 **Fix.** The daemon remembers the stretch that came twice, so a new region gets it too. After an outage, a fall of the reference shows as a rise in its offset to UTC, and that much of the time ahead has no bound.
 That is done only for a reference that can be set. For `raw`, a rise can only be a step of the system clock. The other option, a second with no bound after every start of the daemon, would not cover a larger step.
-If both the daemon and the region are lost after the step, nothing that knew of it is left.
+If both the daemon and the region are lost after the step, [the timescale's record tells the next daemon](new-daemon-has-no-evidence.md).
 
-**Test.** `Reference.SetBackLeavesNoWrongBoundAfterAnOutageOrInANewRegion`, in tests/utc/steering_test.cpp.
+**Test.** `Reference.SetBackLeavesNoWrongBoundAfterAnOutageOrInANewRegion`, in tests/utc/steering_test.cpp, and `test_a_stretch_that_came_twice_has_no_bound_though_daemon_and_region_are_lost` in tests/utc/test_restarts.py.

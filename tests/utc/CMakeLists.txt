@@ -20,6 +20,7 @@ add_executable(system-clock-probe system_clock_probe.cpp)
 target_link_libraries(system-clock-probe PRIVATE cotime_guest cotime::cotime)
 set_target_properties(system-clock-probe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 cotime_pytest(chrony_in_vm long PROCESSORS 4)
+cotime_pytest(leap_in_vm long PROCESSORS 4)
 
 add_executable(bridge-probe bridge_probe.cpp)
 target_link_libraries(bridge-probe PRIVATE cotime::cotime cotime_regions nlohmann_json::nlohmann_json)

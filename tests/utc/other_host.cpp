@@ -1,6 +1,6 @@
 // Preloaded into a daemon, to give it the clocks of another host. The machine's own are untouched.
 //
-// Its TAI offset is 37 s. $OTHER_RAW and $OTHER_UTC, if set, are each "OFFSET_NS PPM": that clock is then
+// Its TAI offset is 37 s, or unset with $OTHER_NO_TAI. $OTHER_RAW and $OTHER_UTC, if set, are each "OFFSET_NS PPM": that clock is then
 // this line over the machine's CLOCK_MONOTONIC_RAW. With $OTHER_FREE, its system clock follows nothing. With
 // $OTHER_LEAP, it announces a leap second. $OTHER_MAXERROR names a file that holds the kernel's maximum
 // error. $OTHER_UPSETS names one that holds the words of Upsets. Any character device is then a PTP clock
@@ -20,7 +20,7 @@
 
 namespace {
 
-constexpr int kTaiOffset = 37;
+const int kTaiOffset = std::getenv("OTHER_NO_TAI") == nullptr ? 37 : 0;
 constexpr std::int64_t kSecond = 1'000'000'000;
 
 struct Line {
@@ -72,7 +72,7 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto real = reinterpret_cast<decltype(&clock_gettime)>(::dlsym(RTLD_NEXT, "clock_gettime"));
   static const auto raw = line_in("OTHER_RAW");
   static const auto utc = line_in("OTHER_UTC");
-  if (kUpsets != nullptr && clock < 0 && (clock & 7) == 3) clock = CLOCK_MONOTONIC_RAW;  // A descriptor's.
+  if (kUpsets != nullptr && clock < 0 && (clock & 7) == 3) clock = CLOCK_TAI;  // A descriptor's.
   if (kUpsets != nullptr && (clock == CLOCK_BOOTTIME || clock == CLOCK_MONOTONIC)) {
     // A kernel steers CLOCK_BOOTTIME with the system clock, which here keeps to the raw one.
     real(CLOCK_MONOTONIC_RAW, time);

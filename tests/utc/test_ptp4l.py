@@ -73,6 +73,17 @@ def test_no_question_gets_onto_the_network_through_a_transparent_clock(site):
     site.wait_for("silent")
 
 
+@known_bug("transparent-clock-cannot-be-asked")
+def test_a_transparent_clock_is_no_fault(site):
+    near, far = site.cable()
+    site.grandmaster(far)
+    site.ptp4l(near, "-i", site.cable()[0], "--clock_type=E2E_TC", "--priority1=254")
+    site.daemon()
+    wait_for(lambda: site.source().get("program") == "ptp4l", 40, "a verdict")
+    with the_bug():
+        assert site.source()["state"] != "silent"
+
+
 def test_a_ptp4l_that_has_stopped_is_missed_by_the_next_daemon_too(site):
     ptp4l = site.ptp4l(site.cable()[0], "-s")
     daemon = site.daemon()

@@ -138,6 +138,14 @@ def test_a_guests_chronyd_is_told_when_the_hosts_source_is_lost(plant):
     assert host_clock(plant)["synchronized"]
 
 
+def test_the_advice_on_a_missing_tai_offset_names_what_linuxptp_needs(plant):
+    unset = {"LD_PRELOAD": str(PREFIX / "tests/other-host.so"), "OTHER_NO_TAI": "1"}
+    plant.start_daemon("off", "--steering-limit-ppm", 1, env=os.environ | unset)
+    plant.boot("press")
+    wait_for(lambda: host_clock(plant), 20, "the standing")
+    assert "timeTraceable" in cotime("doctor", "--clock", plant.clock("press")).stdout
+
+
 def test_an_outage_and_a_stall_are_dropouts_in_utc(plant):
     def start():
         steady = {"LD_PRELOAD": str(PREFIX / "tests/other-host.so"), "OTHER_UTC": f"{noon} 0"}

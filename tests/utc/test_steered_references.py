@@ -3,6 +3,7 @@
 import os
 import time
 
+from known_bug import known_bug, the_bug
 from rig import wait_for
 from test_restarts import HASTE_FROM, RAMP_FROM, SLEW_FROM, STEP, Host, raw_ns
 
@@ -13,6 +14,16 @@ def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
     assert host.metric("reference_alarms_total") == 0
     host.upsets[RAMP_FROM] = raw_ns()
     wait_for(lambda: host.metric("reference_alarms_total"), 20, "the alarm")
+
+
+@known_bug("slow-oversteering-raises-no-alarm")
+def test_so_does_a_ptp_device(plant):
+    host = Host(plant, "/dev/null", limit_ppm=0.05)
+    host.upsets[RAMP_FROM] = raw_ns()
+    time.sleep(10)
+    alarms = host.metric("reference_alarms_total")
+    with the_bug():
+        assert alarms
 
 
 def test_a_reference_is_not_served_in_the_middle_of_a_slew_that_breaks_its_limit(plant):

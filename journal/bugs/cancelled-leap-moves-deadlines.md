@@ -1,0 +1,11 @@
+# After a step on a leap day, deadlines beyond midnight were 1 s late
+
+**Found by** the tester of the clients.
+
+**How it showed.** After a step of 1 ms, `cotime_from_utc` gave 00:00:00.2 a bound of 2 µs, and was a second off.
+
+**Cause.** A step [makes Linux forget the leap](cancelled-leap-second-is-applied.md). The daemon found that out only at midnight.
+
+**Fix.** A step while a leap is announced flags it as doubtful, across restarts too, and deadlines in UTC beyond it have no bound. Dropping the leap would be wrong if the time daemon arms it again. A step from before the boot's first daemon is not seen.
+
+**Test.** `Leap.BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped` in tests/utc/calendar_test.cpp.

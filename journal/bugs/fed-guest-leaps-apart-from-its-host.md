@@ -1,0 +1,19 @@
+# A fed guest's system clock does not always leap with its host's
+
+**Found by** the tester of the clients.
+
+**How it shows.** It is 1 s off for about 7 s after midnight, and is then stepped, in two cases. If chronyd has stepped it on that day, as after any pause, it misses the leap. If the host knows of no leap but the guest's time zone files do, it leaps alone. cotime's own UTC is right in both.
+
+**Cause.** A step makes Linux forget the leap until the flag is lowered and raised again, and chronyd writes the flag only when its own view changes. And `leapsectz`, which is there for the TAI offset, overrules a sample that announces no leap.
+
+**Why it is open.** These were weighed against chrony 4.3's `update_leap_status`, and not built:
+
+| option | verdict |
+|---|---|
+| `leapsecmode step` | chronyd then never sets the kernel's TAI offset |
+| No `leapsectz` | Likewise, so `CLOCK_TAI` would be 37 s off every day |
+| The feed withdraws the leap for a moment after a step | `leapsectz` keeps the flag up |
+| It announces the opposite leap for a moment | An agent that dies then leaves the clock to leap the wrong way |
+| No `leapsectz`, the feed withdraws the leap, and a helper with `CAP_SYS_TIME` sets the TAI offset | It should cure both, and is what to try next |
+
+**Test.** Both of tests/utc/test_leap_in_vm.py, expected to fail.
