@@ -9,7 +9,7 @@ The guest was a container with the folder at another path; or root's, while the 
 
 **Fix.** A region is known by its header and by the folder's record, whatever its holder calls it. An agent no longer writes its own path over the daemon's in that header. A process with no main thread is read through another thread, which mends the hook's search for a region's users too.
 
-The record now keeps each loss, and whether it goes back to the boot. A search that met a process that it could not read fails, unless the record is complete and it has found everything that is missing. Process 1 is excused, since some systems hide it even from root.
+The record now keeps each loss, and whether it goes back to the boot. A search that met a process that it could not read fails, unless the record is complete and it has found everything that is missing. So does one from a container that the daemon was outside of. Process 1 is excused, since some systems hide it even from root.
 
 | option that lost | why |
 |---|---|

@@ -66,6 +66,7 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool fo
     ++told.troubles;
   }
   told.timescale = info.timescale = timescale_.id();
+  info.read_time = reference_.read_time();
   info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
   const bool counters_moved =
       news.slept || news.cpu_started || news.source_changed || news.sources.tsc_withdrawn();

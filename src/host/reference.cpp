@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "records/marking.h"
 
@@ -15,6 +17,17 @@ std::int64_t code_of_device(const std::filesystem::path& device) {
   const std::string path = std::filesystem::canonical(device);
   if (!path.starts_with(kPrefix)) return records::HostStatus::kUnknownReference;
   return records::HostStatus::kPtpDevice + std::strtol(path.substr(kPrefix.size()).c_str(), nullptr, 10);
+}
+
+Nanos least_read_time(const Reference& reference) {
+  constexpr int kTries = 16;
+  Nanos least = Nanos::max();
+  for (int attempt = 0; attempt < kTries; ++attempt) {
+    const Nanos before = read_clock(CLOCK_MONOTONIC_RAW);
+    static_cast<void>(reference.now());
+    least = std::min(least, read_clock(CLOCK_MONOTONIC_RAW) - before);
+  }
+  return least;
 }
 
 }  // namespace
@@ -30,6 +43,7 @@ Reference::Reference(const std::string& choice) {
     clock_ = records::clock_of_descriptor(device_.get());
     code_ = code_of_device(choice);
     if (ns(now()) < 0) throw BadInput(fmt::format("the reference {} is not a PTP clock", choice));
+    read_time_ = least_read_time(*this);
   } else if (choice != "raw") {
     throw BadInput(fmt::format(
         "the reference {:?} is not raw, monotonic, tai or a PTP device such as /dev/ptp0", choice));

@@ -22,6 +22,9 @@ class Reference {
   // Negative if it cannot be read. The kernel's read is ordered after earlier loads.
   [[nodiscard]] HostTime now() const { return HostTime{try_read_clock(clock_).value_or(Nanos{-1})}; }
 
+  // The least of several tries. 0 for the kernel's clocks.
+  [[nodiscard]] Nanos read_time() const { return read_time_; }
+
   // For the main thread. A PTP device that was removed fails for good, so this opens its path again.
   void mend();
 
@@ -54,6 +57,7 @@ class Reference {
   platform::Descriptor device_;  // Its number is part of the clock's id, and never changes.
   clockid_t clock_ = CLOCK_MONOTONIC_RAW;
   std::int64_t code_ = CLOCK_MONOTONIC_RAW;
+  Nanos read_time_{};
   News news_;
 };
 

@@ -27,9 +27,15 @@ struct AllowedFiles {
 };
 static_assert(sizeof(AllowedFiles) == AllowList::kSize);
 
-// Two more kinds of entry, which no inode will equal.
+// More kinds of entry, which no inode will equal.
 constexpr std::uint64_t entry_of_lost(ino_t inode) { return ~std::uint64_t{inode}; }
 constexpr std::uint64_t kComplete = entry_of_lost(0);
+constexpr std::uint64_t kServedOutsideContainers = std::uint64_t{1} << 63;
+
+bool sees_every_process() {
+  constexpr ino_t kFirstPidNamespace = 0xEFFFFFFC;
+  return platform::facts_of("/proc/self/ns/pid").st_ino == kFirstPidNamespace;
+}
 
 Access create_record(const std::filesystem::path& folder) {
   create_folder(folder);
@@ -62,7 +68,9 @@ AllowList::AllowList(const std::filesystem::path& folder, Keeper keeper)
     : access_(create_record(folder)),
       file_(map_record(daemon_lock_path(folder), access_)),
       folder_identity_(identity_of_folder(folder)),
-      keeper_(keeper) {}
+      keeper_(keeper) {
+  if (keeper == Keeper::kDaemon && sees_every_process()) add(kServedOutsideContainers);
+}
 
 template <class Region>
 void AllowList::create(const std::filesystem::path& path) {
@@ -144,6 +152,7 @@ ListedFiles::ListedFiles(const std::filesystem::path& folder) {
   entries_ = {words.begin() + 1, words.end()};
   entries_.erase(0);
   complete_ = entries_.erase(kComplete) > 0;
+  served_out_of_sight_ = entries_.erase(kServedOutsideContainers) > 0 && !sees_every_process();
 }
 
 bool ListedFiles::has(ino_t inode) const {

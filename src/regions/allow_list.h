@@ -66,6 +66,8 @@ class ListedFiles {
 
   // Whether it has, or had, every region that was served since the boot and not duly removed.
   [[nodiscard]] bool complete() const { return complete_; }
+  // Whether this process is in a container that the daemon was outside of, as its guests may be.
+  [[nodiscard]] bool served_out_of_sight() const { return served_out_of_sight_; }
   [[nodiscard]] bool has(ino_t inode) const;
   [[nodiscard]] bool empty() const { return entries_.empty(); }
 
@@ -74,6 +76,7 @@ class ListedFiles {
  private:
   std::set<std::uint64_t> entries_;
   bool complete_ = false;
+  bool served_out_of_sight_ = false;
 };
 
 }  // namespace cotime::regions

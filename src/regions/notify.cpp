@@ -81,7 +81,7 @@ class Round {
       told.fail(
           kExitCheckFailed,
           fmt::format(
-              "{} {} lost a region, and a process that this user cannot read may have it. Run this as root",
+              "{} {} lost a region, and a process that this user cannot read may have it. Run this as root, outside any container",
               sought_.folder.string(), lost ? "has" : "may have"));
     }
     for (const Predecessor& earlier : predecessors.found) {

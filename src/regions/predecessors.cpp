@@ -87,7 +87,7 @@ class Search {
     }
     for (const auto& unseen : search.unseen)
       result.unsearched.push_back("the processes of user " + std::to_string(unseen.first));
-    if (unread && !as_launched) result.hidden = hidden();
+    if ((unread || listed_.served_out_of_sight()) && !as_launched) result.hidden = hidden();
     result.found = std::move(found_);
     return result;
   }

@@ -90,6 +90,19 @@ def test_a_user_who_cannot_look_everywhere_fails_once_a_region_is_lost(plant, pr
     assert result.returncode == 1 and "as root" in result.stderr
 
 
+def test_so_does_root_in_a_container_that_the_daemon_is_outside_of(plant, press):
+    def mark():
+        return subprocess.call(["unshare", "--pid", "--fork", "--mount-proc", PREFIX / "bin/cotime", "mark",
+                                "--all", "--regions", plant.regions])
+
+    outside = os.readlink("/proc/self/ns/pid") == "pid:[4026531836]"
+    hold(plant, 0, mapping(press.path))
+    assert mark() == 0
+    plant.kill(plant.daemon)
+    press.path.unlink()
+    assert mark() == (1 if outside else 0)
+
+
 @pytest.mark.parametrize("daemon_runs", [True, False])
 def test_a_region_that_was_duly_removed_is_no_loss(plant, press, daemon_runs):
     if not daemon_runs:

@@ -9,6 +9,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/timex.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -72,7 +73,11 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto real = reinterpret_cast<decltype(&clock_gettime)>(::dlsym(RTLD_NEXT, "clock_gettime"));
   static const auto raw = line_in("OTHER_RAW");
   static const auto utc = line_in("OTHER_UTC");
-  if (kUpsets != nullptr && clock < 0 && (clock & 7) == 3) clock = CLOCK_TAI;  // A descriptor's.
+  if (kUpsets != nullptr && clock < 0 && (clock & 7) == 3) {  // A descriptor's.
+    static const bool slow = std::getenv("OTHER_SLOW_DEVICE") != nullptr;
+    if (slow) ::usleep(3);
+    clock = CLOCK_TAI;
+  }
   if (kUpsets != nullptr && (clock == CLOCK_BOOTTIME || clock == CLOCK_MONOTONIC)) {
     // A kernel steers CLOCK_BOOTTIME with the system clock, which here keeps to the raw one.
     real(CLOCK_MONOTONIC_RAW, time);

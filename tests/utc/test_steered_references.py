@@ -1,10 +1,11 @@
 """The daemon blames a steered reference for its own breaches, and for no other clock's."""
 
 import os
+import subprocess
 import time
 
 from known_bug import known_bug, the_bug
-from rig import wait_for
+from rig import PREFIX, wait_for
 from test_restarts import HASTE_FROM, RAMP_FROM, SLEW_FROM, STEP, Host, raw_ns
 
 
@@ -68,3 +69,14 @@ def test_a_ptp_device_keeps_its_timescale_from_a_record_that_lacks_the_steering(
     host.start()
     plant.boot("lathe")
     assert plant.in_guest("lathe", "now")["epoch"] == epoch
+
+
+def test_the_doctor_blames_a_device_that_is_too_slow_to_read(plant):
+    (plant.folder / "upsets").write_bytes(bytes(32))
+    plant.on_host("provision", "press")
+    plant.start_daemon("off", "--reference", "/dev/null", "--steering-limit-ppm", 1, env=os.environ | {
+        "LD_PRELOAD": str(PREFIX / "tests/other-host.so"), "OTHER_UPSETS": str(plant.folder / "upsets"),
+        "OTHER_UTC": "0 0", "OTHER_SLOW_DEVICE": "1"})
+    doctor = [PREFIX / "bin/cotime", "doctor", "--regions", plant.regions]
+    wait_for(lambda: b"the device takes" in subprocess.run(doctor, capture_output=True, check=False).stdout,
+             20, "the diagnosis")
