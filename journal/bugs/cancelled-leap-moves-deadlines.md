@@ -6,6 +6,8 @@
 
 **Cause.** A step [makes Linux forget the leap](cancelled-leap-second-is-applied.md). The daemon found that out only at midnight.
 
-**Fix.** A step while a leap is announced flags it as doubtful, across restarts too, and deadlines in UTC beyond it have no bound. Dropping the leap would be wrong if the time daemon arms it again. A step from before the boot's first daemon is not seen.
+**Fix.** A step while a leap is announced flags it as doubtful, across restarts too, and deadlines in UTC beyond it have no bound. Readings and cycles beyond it get a second more, until the daemon has seen whether it came. Dropping the leap would be wrong if the time daemon arms it again.
 
-**Test.** `Leap.BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped` in tests/utc/calendar_test.cpp.
+**What is open.** A step from before the boot's first daemon is not seen, and the kernel does not tell whether its leap is still armed. Doubting every leap that is announced at that daemon's start would cure it, and was not tried.
+
+**Test.** `Leap.BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped` in tests/utc/calendar_test.cpp. `InsertedLeap.IsDoubtedAfterAStepFromBeforeTheFirstDaemon` is expected to fail.

@@ -15,6 +15,6 @@ The timescale's record says how far the reference can have been set back, and so
 | Judge by the timescale's record | It is up to 250 ms old, so it would pass a step that is outside a guest's bound |
 | Keep the evidence in the regions | A guest can write it, and there is no room |
 
-0.6.0 leaves no notes, so the upgrade costs one dropout with a steered reference. We first believed notes that had lain through a way back to 0.6.0, which made all that time one outage. A tester found that, and they are now dropped.
+0.6.0 leaves no notes, so the upgrade [goes by the timescale's record](upgrade-checks-the-reference-coarsely.md). We first believed notes that had lain through a way back to 0.6.0, which made all that time one outage. A tester found that, and they are now dropped.
 
 **Test.** tests/utc/test_restarts.py, and `test_a_ptp4l_that_has_stopped_is_missed_by_the_next_daemon_too`.

@@ -14,4 +14,4 @@ The same mistake was in three more places:
 - The kernel's error does not grow in a suspend, so one from before is void until another is stated. This was found by reading.
 - The feed took a sample in chronyd's queue for one that was read, for 28 s. It now fails after 0.7 s with any unread.
 
-**Test.** `Standing.GrowsWithItsAgeAndRunsOutOnceNoDaemonLooks`, `TimeDaemonsWord.StatesNoErrorFromBeforeASuspend`, `test_an_answer_outlasts_a_restart_of_the_daemon_and_then_runs_out` and `test_a_sample_that_stays_unread_fails_the_feed_though_the_queue_has_room`.
+**Test.** `Standing.GrowsWithItsAgeAndRunsOutOnceNoDaemonLooks`, `TimeDaemonsWord.StatesNoErrorFromBeforeASuspend`, `test_an_answer_outlasts_a_restart_of_the_daemon_and_then_runs_out` and `test_samples_that_stay_unread_fail_the_feed_though_the_queue_has_room`.

@@ -7,6 +7,5 @@
 **Cause.** Linux tells of a step only afterwards.
 
 **Why no fix is possible.** Take two histories that are equal until a step, which only one has. Until something on the host has run and written to the region, the guest's memory is the same in both. So it gives both one answer, and no finite bound covers a step of any size. A quicker look would shorten the time, but not end it.
-A slow breach of the steering limit is seen later still: only once it has moved the clock by more than a look's error. Past readings stay within their bounds meanwhile, but a deadline far ahead may not.
 
 **Test.** `Step.LeavesNoWrongTranslationBeforeTheNextLook` in tests/utc/calendar_test.cpp, expected to fail. It also holds the product to the 20 ms.

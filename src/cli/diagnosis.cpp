@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 
+#include "base/time.h"
 #include "cli/causes.h"
 #include "cli/guest_checks.h"
 #include "cli/text.h"
@@ -40,8 +41,11 @@ Finding check_reference(const json& daemon) {
   });
   const std::string state = daemon.at("reference");
   // A bound is at least half of a round trip, which includes a read.
-  if (const std::int64_t read = daemon.value("reference_read_ns", std::int64_t{0}); state == "fine" && Nanos{read} > 2 * kSyncedLimit) {
-    return {"reference", kBroken, "the device takes " + span_text(read) + " to read, so no guest can be SYNCED", "On the host, use reference = \"raw\", and let applications translate to TAI."};
+  if (const std::int64_t read = daemon.value("reference_read_ns", std::int64_t{0});
+      state == "fine" && Nanos{read} > 2 * kSyncedLimit) {
+    return {"reference", kBroken,
+            "the device takes " + span_text(read) + " to read, so no guest can be SYNCED",
+            "On the host, use reference = \"raw\", and let applications translate to TAI."};
   }
   if (state == "fine") return {"reference", kOk, "the daemon reads it"};
   const Advice advice = advice_in(kStates, state);

@@ -23,6 +23,7 @@ using platform::SocketAddress;
 using namespace std::chrono_literals;
 
 constexpr Nanos kPeriod = 100ms;
+constexpr const char* kNotReading = "chronyd is not reading";
 
 struct SockSample {
   timeval system_time{};
@@ -44,7 +45,7 @@ class ChronyFeed final : public Service {
  public:
   explicit ChronyFeed(const ServiceContext& context) : options_(context.options) {
     if (!options_.chrony_socket.empty()) {
-      socket_ = platform::Descriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+      socket_ = new_socket();
       if (socket_.get() < 0) throw_errno("cannot make a socket for chrony");
       feeding_ = {"waiting", "the agent has only just started"};
     }
@@ -57,6 +58,7 @@ class ChronyFeed final : public Service {
   void tick() override {
     if (options_.chrony_socket.empty()) return;
     Feeding feeding = feed();
+    if (stuck_ && feeding.state == "feeding") feeding = {"failing", kNotReading, feeding.comparison};
     if (feeding.state == "failing" && feeding_.state != "failing")
       spdlog::warn("cannot feed chrony at {}: {}", options_.chrony_socket.string(), feeding.detail);
     const std::scoped_lock lock(mutex_);
@@ -88,7 +90,7 @@ class ChronyFeed final : public Service {
     // A guest stays SYNCED long after its daemon has died, but the host's clock is steered on unseen.
     if (Nanos{host.age_ns} > kPeriod)
       return {"waiting", "the daemon has not looked at the host's clock lately"};
-    if (has_unread_samples()) return {"failing", "chronyd is not reading", comparison};
+    if (!is_worth_sending()) return {"failing", kNotReading, comparison};
     const auto micros = std::chrono::floor<std::chrono::microseconds>(comparison->system_time);
     const SockSample sample{.system_time = {.tv_sec = micros / 1s, .tv_usec = (micros % 1s).count()},
                             .offset_s = -std::chrono::duration<double>(comparison->offset).count(),
@@ -97,17 +99,27 @@ class ChronyFeed final : public Service {
     if (!follows && send(sample, free_running_))
       return {"feeding", "the host's clock follows nothing, and chronyd is told so", comparison};
     if (!send(sample, address_))
-      return {"failing", errno == EAGAIN ? "chronyd is not reading" : std::generic_category().message(errno),
-              comparison};
+      return {"failing", errno == EAGAIN ? kNotReading : std::generic_category().message(errno), comparison};
     return {"feeding", follows ? "" : "the host's clock follows nothing, and chronyd cannot be told so",
             comparison};
   }
 
-  // Its queue may have room for half a minute of them.
-  [[nodiscard]] bool has_unread_samples() {
+  // chronyd's queue may have room for half a minute of samples, so a send that succeeds shows nothing. One
+  // that does not read gets a sample only now and then, from a new socket, in case another has taken its
+  // place.
+  [[nodiscard]] bool is_worth_sending() {
     const auto now = std::chrono::steady_clock::now();
-    if (int unread = 0; ::ioctl(socket_.get(), TIOCOUTQ, &unread) != 0 || unread == 0) all_read_ = now;
-    return now - all_read_ > 700ms;
+    int unread = 0;
+    ::ioctl(socket_.get(), TIOCOUTQ, &unread);
+    if (unread != 0 && now - none_unread_ <= 700ms) return !stuck_;
+    none_unread_ = now;
+    stuck_ = unread != 0;
+    if (stuck_ || socket_.get() < 0) socket_ = new_socket();
+    return true;
+  }
+
+  static platform::Descriptor new_socket() {
+    return platform::Descriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   }
 
   // Addressed each time, so that a chronyd that starts late or restarts needs no reconnecting.
@@ -131,7 +143,8 @@ class ChronyFeed final : public Service {
 
   const Options& options_;
   std::optional<SocketAddress> address_ = SocketAddress::of(options_.chrony_socket.native());
-  std::chrono::steady_clock::time_point all_read_;
+  std::chrono::steady_clock::time_point none_unread_;
+  bool stuck_ = false;
   std::optional<SocketAddress> free_running_ =
       SocketAddress::of(free_running_socket(options_.chrony_socket).native());
   platform::Descriptor socket_;

@@ -42,7 +42,7 @@ class Note {
   };
 
   std::atomic<std::uint64_t> turns_;
-  std::array<transport::Checksummed<Numbered>, 3> copies_;  // One more than there are responders.
+  std::array<transport::Checksummed<Numbered>, 8> copies_;  // More than there are responders.
 };
 
 // What had been proved of a steered reference, against the host's counter.
@@ -52,6 +52,7 @@ struct ReferenceEvidence {
   std::uint64_t tick_scale = 0;  // Each daemon would measure a slightly different one.
   std::int64_t origin = 0;       // Of the offsets.
   sync::Proved proved;
+  double steering_limit_ppm = 0;
 };
 
 struct SystemClockEvidence {

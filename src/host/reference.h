@@ -44,9 +44,11 @@ class Reference {
     std::atomic<records::ReferenceState> last_trouble = records::ReferenceState::kFine;
     std::atomic<std::uint64_t> troubles = 0;  // Raised after last_trouble is set.
     std::atomic<std::uint64_t> looks = 0;     // Raised once guests have been told what a look found.
-    // These two are set before the responders start.
+    // These are set before the responders start.
     std::shared_ptr<DaemonNotes> notes = std::make_shared<DaemonNotes>();
     Nanos set_back{};  // The most by which the reference may be below a time that guests have read.
+    bool unstepped_by_record =
+        false;  // The last daemon kept no notes, but its timescale's record shows no step.
   };
   [[nodiscard]] News& news() { return news_; }
   [[nodiscard]] const News& news() const { return news_; }

@@ -45,7 +45,7 @@ ReferenceEvidence first_evidence(const Reference& reference) {
 }  // namespace
 
 void alarm_unless_evidenced(const Reference& reference, const PortTable& port_table) {
-  if (!reference.steered()) return;
+  if (!reference.steered() || reference.news().unstepped_by_record) return;
   const HostTime checked = evidence_of(reference).value_or(ReferenceEvidence{}).checked;
   for (const Member& member : port_table.members) {
     records::HostStatus& status = member.region().host_status;
@@ -70,6 +70,9 @@ ReferenceWatch::ReferenceWatch(const Options& options, const Reference& referenc
       counter_(options, evidence_.tick_scale) {
   proof_.restart(envelope_of(reference_), steering_limit_ppm_);
   if (evidence_.timescale == 0) return;
+  const double raised = 2 * std::max(steering_limit_ppm_ - evidence_.steering_limit_ppm, 0.0) * sync::kPpm;
+  evidence_.proved.frequency.low -= raised;
+  evidence_.proved.frequency.high += raised;
   proof_.inherit(evidence_.proved.at, evidence_.proved.offset, evidence_.proved.frequency);
   last_check_ = evidence_.proved.at;
   origin_ = evidence_.origin;
@@ -107,8 +110,8 @@ ReferenceStanding::Word ReferenceWatch::check() {
     if (over) standing_.word_.compare_exchange_strong(word, {.troubles = word.troubles});
     if (reference_.steered() && word.fine() && settled()) {
       served_rates_ = proof_.latest().frequency;
-      news.notes->reference.write(
-          {reference_.timescale(), reference, evidence_.tick_scale, origin_, proof_.latest()});
+      news.notes->reference.write({reference_.timescale(), reference, evidence_.tick_scale, origin_,
+                                   proof_.latest(), steering_limit_ppm_});
     }
     return word;  // After a hold-down, the next check is the first to serve.
   }

@@ -144,6 +144,9 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   Reference::News& news = reference.news();
   const bool stale = recent && is_short(options.regions);  // The last daemon kept no notes.
   news.notes = open_notes(options.regions, record_.boot, stale);
+  // The kernel's clocks have the witness's own oscillator.
+  const double allowed_ppm = options.steering_limit_ppm - (reference.is_device() ? 0 : kWitnessPpm);
+  news.unstepped_by_record = stale && goes_on && step_between(*earlier, record_, allowed_ppm) == 0;
   if (goes_on && reference.settable()) {
     const double most =
         real(record_.after - earlier->before) * (1 + (options.steering_limit_ppm + kWitnessPpm) * 1e-6);

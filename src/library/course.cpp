@@ -24,6 +24,7 @@ Course Course::of(const records::Translation& translation, Scale scale) {
   if (scale == Scale::kUtc && !has_leapt(calendar, even)) {
     course.leap_at_ = calendar.instant().count();
     course.leap_ = Nanos{calendar.leap}.count();
+    course.leap_in_doubt_ = segment.flags & records::Segment::kLeapInDoubt;
   }
   if (translation.limit == records::SteeringLimit::kInForce)
     course.limit_ppm_ = translation.steering_limit_ppm;
@@ -80,7 +81,8 @@ cotime_reading Course::at(const cotime_reading& reading, Watch watch) const {
   const double age = real(time - look_) + uncertainty;
   double error = error_at(age) + uncertainty * (1 + std::abs(rate_));
   // The truth may lie on the other side of the leap.
-  if (leap_ != 0 && std::abs(static_cast<double>(even_at(time) - leap_at_)) <= error)
+  const auto past_leap = static_cast<double>(even_at(time) - leap_at_);
+  if (leap_ != 0 && past_leap >= -error && (past_leap <= error || leap_in_doubt_ != 0))
     error += std::abs(static_cast<double>(leap_));
   return bounded(result, time_at(time), age >= 0 && age <= real(reach(watch)) ? error : kNoLineBound);
 }

@@ -46,6 +46,7 @@ class Course {
   double drift_ = 0;
   std::int64_t leap_at_ = 0;
   std::int64_t leap_ = 0;  // In ns. 0 unless one is yet to come.
+  std::uint64_t leap_in_doubt_ = 0;
   double limit_ppm_ = kNoLimit;
   std::uint64_t breaks_ = 0;
 };

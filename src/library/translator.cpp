@@ -106,8 +106,9 @@ int Translator::from_reference(const cotime_reading& reading, cotime_reading& re
   if (!in_range(even)) return -ERANGE;
   double error = bound(place, time, static_cast<double>(reading.error_ns));
   // The truth may lie on the other side of the leap.
-  if (scale_ == Scale::kUtc && calendar.leap != 0s &&
-      std::abs(static_cast<double>(even - calendar.instant().count())) <= error)
+  const auto past_leap = static_cast<double>(even - calendar.instant().count());
+  const bool in_doubt = (place.segment.flags & Segment::kLeapInDoubt) != 0;
+  if (scale_ == Scale::kUtc && calendar.leap != 0s && past_leap >= -error && (past_leap <= error || in_doubt))
     error += kSecond;
   result = bounded(reading, on_scale(scale_, calendar, even), error);
   return 0;

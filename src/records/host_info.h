@@ -36,7 +36,7 @@ struct HostInfo {
   std::uint64_t reference_on_tsc = 0;  // 1: the reference is `raw`, and the kernel's clock source is `tsc`.
   Account account{};
   std::uint64_t cores_to_spin_on = 0;  // For all the guests together. 0 means one.
-  Nanos read_time{};  // Of a reference that is a device.
+  Nanos read_time{};                   // Of a reference that is a device.
   std::array<std::uint64_t, 5> spare{};
   std::uint64_t shortfalls = 0;  // The daemon's shortfall_bits().
 };

@@ -78,11 +78,9 @@ class Round {
     // A folder with no record is most often a new one, where there is nothing to void.
     const bool lost = predecessors.hidden == Predecessors::Hidden::kLostRegion;
     if (lost || (tell_ && predecessors.hidden == Predecessors::Hidden::kUnknown)) {
-      told.fail(
-          kExitCheckFailed,
-          fmt::format(
-              "{} {} lost a region, and a process that this user cannot read may have it. Run this as root, outside any container",
-              sought_.folder.string(), lost ? "has" : "may have"));
+      told.fail(kExitCheckFailed, fmt::format("{} {} lost a region, and a process that this user cannot read "
+                                              "may have it. Run this as root, outside any container",
+                                              sought_.folder.string(), lost ? "has" : "may have"));
     }
     for (const Predecessor& earlier : predecessors.found) {
       guests.insert(earlier.guest);

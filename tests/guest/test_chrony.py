@@ -93,13 +93,27 @@ def test_chronyd_gets_a_sample_after_each_restart_of_the_daemon(plant):
         wait_for(lambda: len(raw_offsets(plant)) > samples, 20, "sample after the outage")
 
 
-def test_a_sample_that_stays_unread_fails_the_feed_though_the_queue_has_room(plant):
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as hung:
-        hung.bind(str(plant.folder / "feed.sock"))
-        start_other_host(plant)
-        wait_for(lambda: feed(plant)["detail"] == "chronyd is not reading", 20, "failing feed")
-        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as other:
-            assert other.sendto(b"x", socket.MSG_DONTWAIT, hung.getsockname()) == 1
+def test_samples_that_stay_unread_fail_the_feed_though_the_queue_has_room(plant):
+    def lags_and_has_failed():
+        lately = divmod(time.time() * 1e6 - 4e5, 1e6)
+        with contextlib.suppress(BlockingIOError):
+            while struct.unpack_from("qq", slow.recv(64, socket.MSG_PEEK)) < lately:
+                slow.recv(64)
+        return feed(plant)["detail"] == "chronyd is not reading"
+
+    start_other_host(plant)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as slow:
+        slow.bind(str(plant.folder / "feed.sock"))
+        wait_for(lags_and_has_failed, 20, "failing feed")
+
+
+def test_a_hung_chronyd_does_not_keep_samples_from_its_successor(plant):
+    start_other_host(plant)
+    with refclock(plant.folder / "feed.sock"):
+        wait_for(lambda: feed(plant)["detail"] == "chronyd is not reading", 60, "failing feed")
+        (plant.folder / "feed.sock").unlink()
+        with refclock(plant.folder / "feed.sock") as leap:
+            assert leap() == 0
 
 
 def start_shipped_chronyd(plant, *left_out):

@@ -1,4 +1,5 @@
 cotime_test(utc cotime_host cotime_sim_judge cotime_sim_scenario cotime::cotime)
+set_source_files_properties(calendar_test.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 cotime_test_module(other-host other_host.cpp)
 cotime_test_module(defective-translations translation_defects.cpp)

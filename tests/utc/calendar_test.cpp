@@ -1,6 +1,7 @@
 // Leap seconds, the TAI offset, and the kernel's report of both.
 #include <gtest/gtest.h>
 
+#include "library/course.h"
 #include "support/known_bug.h"
 #include "utc/rig.h"
 
@@ -61,7 +62,31 @@ TEST_P(Leap, BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped) {
     day.run_until(18s);
     EXPECT_LT(day.back(midnight - 1500ms).error_ns, 10'000);
     EXPECT_EQ(day.back(midnight + 200ms).error_ns == COTIME_UNBOUNDED, stepped);
+
+    const Nanos leap = 18s + (day.truth.calendar(3s).instant() - day.truth.utc(18s));
+    day.run_until(leap - 12ms);
+    EXPECT_EQ(day.translate(leap + 1ms).error_ns >= Nanos{1s}.count(), stepped);
+    const auto course = clock::Course{}.followed_by(day.page->latest(), Scale::kUtc);
+    EXPECT_EQ(course.at(day.reading(leap + 1ms), clock::Watch::kKept).error_ns >= Nanos{1s}.count(), stepped);
   }
+}
+
+TEST(InsertedLeap, IsDoubtedAfterAStepFromBeforeTheFirstDaemon) {
+  Rig rig(kDeclared + event("at = 2\nstep_ns = 1000000") + event("at = 20\nleap = 'insert'"));
+  rig.now = 3s;
+  rig.restart_daemon();
+  rig.run_until(18s);
+  const Nanos midnight = rig.truth.calendar(3s).leap_at;
+  ASSERT_LT(rig.back(midnight - 1500ms).error_ns, 10'000);
+  known_bug("cancelled-leap-moves-deadlines", rig.back(midnight + 200ms).error_ns >= Nanos{1s}.count());
+}
+
+TEST(SlightBreach, LeavesNoWrongDeadlineAfter20ms) {
+  Rig rig(kDeclared + event("at = 5\nrate_ppm = 2"));
+  rig.run_until(5030ms);
+  const cotime_reading deadline = rig.back(rig.truth.utc(5730ms));
+  known_bug("slight-breach-misleads-deadlines",
+            std::abs(deadline.time_ns - Nanos{5730ms}.count()) <= deadline.error_ns);
 }
 
 // Nobody announces a step, so only the daemon's next look can show it.

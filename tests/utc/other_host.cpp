@@ -1,10 +1,10 @@
 // Preloaded into a daemon, to give it the clocks of another host. The machine's own are untouched.
 //
-// Its TAI offset is 37 s, or unset with $OTHER_NO_TAI. $OTHER_RAW and $OTHER_UTC, if set, are each "OFFSET_NS PPM": that clock is then
-// this line over the machine's CLOCK_MONOTONIC_RAW. With $OTHER_FREE, its system clock follows nothing. With
-// $OTHER_LEAP, it announces a leap second. $OTHER_MAXERROR names a file that holds the kernel's maximum
-// error. $OTHER_UPSETS names one that holds the words of Upsets. Any character device is then a PTP clock
-// too.
+// Its TAI offset is 37 s, or unset with $OTHER_NO_TAI. $OTHER_RAW and $OTHER_UTC, if set, are each "OFFSET_NS
+// PPM": that clock is then this line over the machine's CLOCK_MONOTONIC_RAW. With $OTHER_FREE, its system
+// clock follows nothing. With $OTHER_LEAP, it announces a leap second. $OTHER_MAXERROR names a file that
+// holds the kernel's maximum error. $OTHER_UPSETS names one that holds the words of Upsets. Any character
+// device is then a PTP clock too.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>

@@ -8,6 +8,7 @@ import sys
 import time
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import PREFIX, WITH_BINDING, run, wait_for
 from test_source import host_clock, wait_for_metrics
 
@@ -121,3 +122,28 @@ def test_notes_that_a_daemon_has_run_without_are_not_believed(plant):
     os.truncate(plant.regions / "timescale", 128)
     host.start()
     assert host.metric("clock_steps_total") == 0
+
+
+def keeps_its_bound_through_an_upgrade(plant, reference, step_ns):
+    host = Host(plant, reference)
+    time.sleep(0.5)
+    plant.agents["press"].send_signal(signal.SIGSTOP)
+    plant.kill(plant.daemon)
+    host.upsets[STEP] = step_ns
+    os.truncate(plant.regions / "timescale", 128)
+    time.sleep(0.3)
+    host.start()
+    host.metric("reference_alarms_total")
+    return plant.in_guest("press", "now")["error_ns"] != UNBOUNDED
+
+
+@pytest.mark.parametrize("step_ns", [0, 100_000])
+def test_an_upgrade_takes_the_bound_only_if_the_reference_has_stepped(plant, step_ns):
+    assert keeps_its_bound_through_an_upgrade(plant, "tai", step_ns) == (step_ns == 0)
+
+
+@known_bug("upgrade-checks-the-reference-coarsely")
+def test_an_upgrade_sees_a_small_step_of_a_ptp_device(plant):
+    kept = keeps_its_bound_through_an_upgrade(plant, "/dev/null", 100_000)
+    with the_bug():
+        assert not kept

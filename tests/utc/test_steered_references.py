@@ -14,7 +14,7 @@ def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
     time.sleep(3)
     assert host.metric("reference_alarms_total") == 0
     host.upsets[RAMP_FROM] = raw_ns()
-    wait_for(lambda: host.metric("reference_alarms_total"), 20, "the alarm")
+    wait_for(lambda: host.metric("reference_alarms_total"), 6, "the alarm")
 
 
 @known_bug("slow-oversteering-raises-no-alarm")
@@ -80,3 +80,14 @@ def test_the_doctor_blames_a_device_that_is_too_slow_to_read(plant):
     doctor = [PREFIX / "bin/cotime", "doctor", "--regions", plant.regions]
     wait_for(lambda: b"the device takes" in subprocess.run(doctor, capture_output=True, check=False).stdout,
              20, "the diagnosis")
+
+
+def test_a_limit_that_was_raised_holds_from_the_restart(plant):
+    host = Host(plant, "tai", limit_ppm=0.05)
+    time.sleep(2)
+    plant.kill(plant.daemon)
+    host.limit_ppm = 5
+    host.start()
+    host.upsets[RAMP_FROM] = raw_ns()
+    time.sleep(5)
+    assert host.metric("reference_alarms_total") == 0

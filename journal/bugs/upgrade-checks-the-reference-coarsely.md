@@ -1,0 +1,11 @@
+# In the upgrade from 0.6.0, a small fault of a steered reference goes unseen
+
+**Found by** the work on [the daemon's notes](new-daemon-has-no-evidence.md).
+
+**How it shows.** During that one outage, the reference breaks its steering limit, or a PTP device steps by under 500 ppm of the outage. A guest's bound is then false until its next exchange, as after any restart of 0.6.0.
+
+**Cause.** 0.6.0 leaves only its timescale's record. That shows every step of `tai`, but no steering, and a device only against another oscillator.
+
+**What was tried.** At first the new daemon took every bound away. Each such upgrade was then a dropout of all guests, and a critical page, which broke a promise in plain use to keep one in a rare chain.
+
+**Test.** `test_an_upgrade_sees_a_small_step_of_a_ptp_device` in tests/utc/test_restarts.py, expected to fail.
