@@ -145,10 +145,11 @@ json shortfall_names(std::uint64_t bits) {
 }
 
 json describe_daemon(bool serving, const std::optional<records::HostInfo>& host) {
-  return {{"serving", serving},
-          {"reference", serving && host ? name(host->reference) : "unknown"},
-          {"reference_read_ns", serving && host ? host->read_time.count() : 0},
-          {"shortfalls", shortfall_names(serving && host ? host->shortfalls : 0)}};
+  json daemon{{"serving", serving},
+              {"reference", serving && host ? name(host->reference) : "unknown"},
+              {"shortfalls", shortfall_names(serving && host ? host->shortfalls : 0)}};
+  if (serving && host && host->read_time > Nanos{}) daemon["reference_read_ns"] = host->read_time.count();
+  return daemon;
 }
 
 // The id is written as its own program writes it.
