@@ -26,6 +26,7 @@ A total cannot be taken back, so a gap of over 3 s with no fresh exchange is add
 - Capping by the model's target. In the first round after the leap the target has leapt too, since one exchange does not yet overturn it. It booked 7,200 s.
 - Capping by the exchange, and deferring only a round with a disruption. The first round after a pause often misses its window, and has neither an exchange nor a disruption. That passed one run, and booked 7,200 s in the next.
 
-**What is still inexact.** If the round with the leap has no exchange, the dropout is dated at the end of the old margin, and not at the leap. The line `found_wrong` gives its stretch by the guest's clock, as the stamps do, so it includes the leap.
+**Mended later.** If the round with the leap had no exchange, the dropout was dated at the end of the old margin. The exchange that shows the leap now moves that date back, as far as the round before.
+In a guest's log, the line `found_wrong` gives its stretch by the guest's clock, as the stamps do, so it includes the leap.
 
 **Tests.** `LeapTest`, in tests/guest/statistics_test.cpp, and `test_a_leap_with_no_marker_is_not_booked_as_an_outage`, in tests/monitor/test_counts_and_panels.py.
