@@ -6,6 +6,6 @@
 
 **Cause.** `strptime` takes offsets of up to 99 hours.
 
-**Fix.** Only quarters of an hour from -12:00 to +14:00 are zones. `22:00-06:00` is a true one, so the command says on standard error how it has read it.
+**Fix.** Only quarters of an hour from -12:00 to +14:00 are zones. `22:00-06:00` is a true one, so the command says on standard error how it has read it. Refusing that form would break `03:12-05:00`, which the manual has always allowed.
 
 **Tests.** `Period.RefusesWhatIsNoTime`.

@@ -99,7 +99,7 @@ void require_watched(events::History history, const events::Question& question) 
   if (history.claims.empty()) history.claims[""];
   for (auto& [guest, claims] : history.claims) {
     claims.push_back(question.future());
-    add(unaccounted(claims, question.window()), printable(guest));
+    add(unaccounted(claims, question.window(), !history.events.empty()), printable(guest));
   }
   if (text.empty()) add(history.unknown_guests, "(the list of guests)");
   if (!text.empty()) {

@@ -137,7 +137,7 @@ std::vector<Part> judge(const Claims& claims, const Period& window) {
   }
 }
 
-Periods unaccounted(const Claims& claims, Period window) {
+Periods unaccounted(const Claims& claims, Period window, bool lists_any) {
   const Periods watched = periods_where(claims, [](const Claim& claim) {
     return claim.rank == Rank::kSynced || claim.rank == Rank::kUnproved;
   });
@@ -148,8 +148,9 @@ Periods unaccounted(const Claims& claims, Period window) {
   const auto is_line = [](const Claim& claim) {
     return claim.rank == Rank::kExplained || claim.rank == Rank::kLogged || claim.rank == Rank::kLoggedWrong;
   };
-  const Periods lines = periods_where(
-      claims, [&](const Claim& claim) { return is_line(claim) && claim.period.overlaps(window); });
+  const Periods lines = periods_where(claims, [&](const Claim& claim) {
+    return lists_any && is_line(claim) && claim.period.overlaps(window);
+  });
   // A line also tells of the record's own dates for its dropout, and of what that left unconfirmed.
   const Periods told = periods_where(claims, [&](const Claim& claim) {
     return claim.rank > Rank::kDoubted && claim.rank != Rank::kSynced && overlaps(lines, claim.period);

@@ -49,9 +49,9 @@ struct Part {
 [[nodiscard]] std::vector<Part> judge(const Claims& claims, const Period& window);
 
 // The parts of `window` that are not good, and of which the log's lines for that window are not the whole
-// story. So with no such line, none is left only if all is good. A window with no start begins with the first
-// SYNCED.
-[[nodiscard]] Periods unaccounted(const Claims& claims, Period window);
+// story. So with no such line, or none listed, none is left only if all is good. A window with no start
+// begins with the first SYNCED.
+[[nodiscard]] Periods unaccounted(const Claims& claims, Period window, bool lists_any = true);
 
 // When the guest was there, or may have been. One that was ever SYNCED stays until its log says that it left.
 [[nodiscard]] Periods stays_of(const Claims& claims);

@@ -327,9 +327,17 @@ void Statistics::confirm() {
   if (!is_answered() || !is_conclusive(report_)) return;
   confirmed_ = report_.paired_host;
   const auto line = std::exchange(awaits_exchange_, std::nullopt);
-  if (line && std::chrono::abs(clock::aim_at({.target = *line}, report_.paired_counter) - confirmed_) <=
-                  kSyncedLimit + report_.round_trip / 2)
+  if (!line) return;
+  const Nanos ahead = clock::aim_at({.target = *line}, report_.paired_counter) - confirmed_;
+  if (std::chrono::abs(ahead) <= kSyncedLimit + report_.round_trip / 2) {
     report_.unconfirmed[report_.dropouts % report_.unconfirmed.size()] = 1;
+  } else if (unanswered_rounds_ > 0) {
+    // A leap may have used up the margin at any moment since the round before the dropout.
+    records::Dropout& last = report_.history.numbered(report_.dropouts);
+    const Nanos sooner = std::max(std::min(ahead, last.began - line->time), Nanos::zero());
+    last.began -= sooner;
+    if (last.length != kUnbounded) last.length += sooner;
+  }
 }
 
 // A marker accounts for the pause and the promised recovery. Whatever keeps the guest out after that was not

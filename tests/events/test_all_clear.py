@@ -47,6 +47,7 @@ class Shop:
         return time.time_ns() + self.step[0]
 
     def launch(self, name, *flags):
+        (self.plant.folder / name).mkdir()
         self.plant.start_agent(name, *flags, env=self.env)
         subprocess.run([PREFIX / "bin/cotime", "wait", "--clock", self.plant.clock(name), "--timeout", "1"],
                        capture_output=True, check=False)
@@ -105,7 +106,7 @@ class Shop:
     def visit_and_restore(self):
         backup = self.plant.folder / "backup"
         with self.visitor() as name:
-            shutil.copytree(self.state / "events", backup)
+            self.replace(backup, lambda: shutil.copytree(self.state / "events", backup))
             self.draw.choice([lambda: self.lose_agent(name), self.visit])()
         time.sleep(1.5)
         self.replace(self.state / "events", lambda: backup.rename(self.state / "events"))
@@ -135,7 +136,7 @@ class Shop:
 
     @staticmethod
     def replace(folder, take_its_place):
-        """The daemon may make the folder again at any moment."""
+        """The daemon may make the folder again, or rotate a file in it, at any moment."""
         for _ in range(100):
             shutil.rmtree(folder, ignore_errors=True)
             with contextlib.suppress(OSError):
@@ -150,6 +151,8 @@ class Shop:
     def ask(self, command, since, until, place):
         result = subprocess.run([PREFIX / "bin/cotime", command, *place, "--since", text_of(since), "--until",
                                  text_of(until), "--json"], capture_output=True, env=self.env, check=False)
+        has_no_log = result.returncode in (2, 3) and b"event log" in result.stderr
+        assert has_no_log or (result.returncode in (0, 1, 3) and result.stdout), result
         return result.returncode, json.loads(result.stdout or "null")
 
     def all_clears(self, name, since, until, place):

@@ -66,6 +66,12 @@ def test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good(plant, re
     verdict = audit(moment, moment, "press", *host)["verdict"]
     with the_bug():
         assert verdict != "good"
+    assert audit(moment, moment, "press", *host)["causes"] == {"old_page": 1}
+    plant.kill(plant.agents["press"])  # Only the operator can tell that nobody has those files any more.
+    [stand_in] = plant.folder.glob("press.clock.old-*")
+    stand_in.unlink()
+    plant.boot("press")
+    good_moment(("press", *host))
 
 
 def test_a_new_container_is_good_on_the_region_of_the_last(plant):

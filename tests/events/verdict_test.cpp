@@ -47,6 +47,7 @@ TEST(Verdicts, ALineTellsOfWhatItsDropoutLeftUnconfirmedButNotOfAnOldPage) {
                       {{12s, 20s}, Rank::kUnproved, "old_page"},
                       {{20s, 30s}, Rank::kSynced}};
   EXPECT_THAT(unaccounted(claims, {1s, 29s}), ElementsAre(Period{12s, 20s}));
+  EXPECT_THAT(unaccounted(claims, {1s, 29s}, false), ElementsAre(Period{10s, 20s}));
 }
 
 TEST(Roll, EveryGuestThatItCountsMustBeInTheLogs) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "clock/epoch.h"
+#include "support/known_bug.h"
 
 namespace cotime::guest {
 namespace {
@@ -113,6 +114,17 @@ TEST_F(StatisticsTest, TheNextAgentEndsADropoutWhoseEndTheLastHadOnlyPublished) 
   heir.count_round(model_at(200ms), model_at(5s), diagnostics, {});
   EXPECT_EQ(heir.report().dropouts, 2U);
   EXPECT_NEAR(ms(heir.report().history.numbered(1).length), 100, 1);
+}
+
+// The margin ended after half a second, and the next agent comes after ten.
+TEST_F(StatisticsTest, ADropoutWithALostPageAndANewTimescaleKeepsItsStart) {
+  answered(model_at(100ms));
+  Statistics heir{2, report, {}};
+  ClockModel next = model_at(10s, Status::kSynced, 1h);
+  next.epoch = 1;
+  heir.count_round({}, next, diagnostics, {});
+  ASSERT_EQ(heir.report().dropouts, 1U);
+  known_bug("new-timescale-shortens-a-lost-pages-dropout", heir.report().history.numbered(1).length > 9s);
 }
 
 TEST_F(StatisticsTest, OnlyAnExchangeThatFindsTheOldLineRightConfirmsTheTimeBeforeADropout) {
@@ -301,7 +313,7 @@ TEST_F(StatisticsTest, ANewEpochAddsNothingToADropoutsLength) {
 class LeapTest : public StatisticsTest {
  protected:
   // The counter has leapt by two hours. Exchanges show it at 800 ms, and an operator consents at 2 s.
-  void expect_booked_from(Nanos left, Nanos margin = 0s) {
+  void expect_booked_from(Nanos left) {
     ClockModel ahead = model_at(2h + 800ms, Status::kHoldover);
     ahead.target.time -= 2h;
     answered(ahead);
@@ -312,7 +324,7 @@ class LeapTest : public StatisticsTest {
     ASSERT_EQ(report.dropouts, 1U);
     EXPECT_NEAR(ms(report.outside_synced), ms(2s - left), 0.01);
     const records::Dropout& dropout = report.history.numbered(1);
-    EXPECT_NEAR(ms(dropout.began.time_since_epoch()), ms(left + margin), 1);
+    EXPECT_NEAR(ms(dropout.began.time_since_epoch()), ms(left), 1);
     EXPECT_EQ(dropout.began + dropout.length, HostTime{2s});
   }
 };
@@ -331,7 +343,7 @@ TEST_F(LeapTest, NorIsOneWhileNoAgentRuns) {
 
 TEST_F(LeapTest, NorIsOneWithNoMarkerInARoundWithNoAnswer) {
   unanswered(model_at(2h + 700ms, Status::kHoldover));
-  expect_booked_from(0s, 500ms);
+  expect_booked_from(0s);
 }
 
 TEST_F(LeapTest, NorIsOneWithNoMarkerThatTheModelHasYetToAccept) {
