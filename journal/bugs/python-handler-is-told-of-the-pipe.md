@@ -15,4 +15,6 @@ If the program later puts that number back, it is left with no wake-up descripto
 | Between waits, make our number a duplicate of the program's descriptor | The program could no longer close its socket, and a stale number would outlive it |
 | Wrap `signal.set_wakeup_fd` | A library may not replace a function of another module, and callers that hold the original would be missed |
 
+That is no proof. A second reader left two things to try: to give the descriptor back and run the handlers at intervals, or to put back a remembered descriptor when a wait finds our pipe in place.
+
 **Test.** `test_an_early_handler_is_told_of_the_programs_own_wake_up_descriptor`, in tests/clock/library/test_early_signal.py, is expected to fail.

@@ -18,6 +18,6 @@
 
 The reader also allows 4 ns for rounding. On a shared oscillator each nanosecond is worth some 20 ms. A new exchange may still bring the time forward, as the manual says.
 
-**Cost.** For a limit under 1 µs, the time given is up to a third shorter.
+**Cost.** On UTC or TAI, or for a limit under 1 µs, the time given is up to a third shorter.
 
 **Test.** `Promise.RoundsWithNoExchangeKeepTheBoundWithinWhatWasSaid`, in tests/sync/policy_test.cpp. `Cycle.SaysHowLongItStaysTrusted` has the reader's side.

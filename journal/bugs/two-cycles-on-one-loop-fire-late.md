@@ -6,7 +6,8 @@
 
 **Cause.** Each descriptor took the other's spin for slowness, and lengthened its lead until it rang first.
 
-**Fix.** A thread notes the next ticks of up to eight cycles. A descriptor rings no sooner than another's earlier tick, and learns nothing from such a ring.
+**Fix.** A thread notes the next ticks of up to eight cycles. A descriptor rings no sooner than another's earlier tick, and learns nothing from a ring that comes during another's wait.
+At first that also put off rings that a pool of threads answers, and counted an untrusted cycle's glance as a tick. A second tester found both by reading.
 One lead for both would order the rings, but a loop on `poll` that finds both ready takes them in its own order.
 
 **Test.** `Cycle.RingsNoSoonerThanAnEarlierTickOfTheSameLoop`, in tests/clock/cycle_test.cpp.

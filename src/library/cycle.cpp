@@ -102,7 +102,8 @@ class Cycle {
       if (sleep_in_slices(reader_, span, [&] { return ahead = look(punctuality, tick), next_sleep(); }))
         return COTIME_WAITING;
       // The tick is still to come, and a loop that waits for edges needs a new one.
-      if (timer != nullptr && turn.rung_for != 0) timer->set(ahead.aim, [] { return Nanos::zero(); });
+      if (timer != nullptr && turn.rung_for != 0)
+        timer->set(ahead.aim, TickTimer::For::kGlance, [] { return Nanos::zero(); });
       tick = {.woke = reader_.now()};
       return -EINTR;
     }
@@ -190,9 +191,11 @@ class Cycle {
 
   // Under the hold, which it keeps unless the wait goes on. Whoever moves the schedule sets the timer by it.
   int claim(const Turn& turn, Punctuality punctuality, TickTimer* timer, cotime_tick& tick) {
-    const bool was_paced = paced_.get() != kNone;
+    const bool glanced = turn.rung_for != 0 && paced_.get() != kNone && parameters_.period > kGlance.count();
+    const bool had_no_schedule = next_.get() == kNone;
     const Prospect ahead = look(punctuality, tick);
     if (ahead.left <= 0) move_on(ahead, tick);
+    if (glanced && next_.get() != kNone) offer_unless_glanced_past(tick);
     // The timer is set already, unless this is a later tick than the thread had foreseen.
     if (ahead.result == COTIME_ON_TIME || ahead.result == COTIME_LATE) {
       if (timer == nullptr || timer->is_set_for(next_.get())) return ahead.result;
@@ -203,12 +206,19 @@ class Cycle {
     if (ahead.result == COTIME_UNTRUSTED) return COTIME_UNTRUSTED;
     // The timer rang at the pace of an untrusted clock. A loop must not be held up until a distant first
     // tick.
-    if (distant && was_paced && turn.rung_for != 0) {
+    if (distant && had_no_schedule && turn.rung_for != 0) {
       tick = {.woke = tick.woke};
       return COTIME_UNTRUSTED;
     }
     done();
     return COTIME_WAITING;
+  }
+
+  // The schedule has just started, but the clock may have been trusted since the last glance.
+  void offer_unless_glanced_past(cotime_tick newest) {
+    if (newest.deadline_ns > last_.get() &&
+        Nanos{read(newest.woke).on_scale.time_ns - newest.deadline_ns} <= kGlance)
+      next_.set(newest.deadline_ns);
   }
 
   [[nodiscard]] bool is_disrupted(const CycleReading& now) const {
@@ -217,7 +227,7 @@ class Cycle {
 
   // For the moment that is `on` after the prospect's.
   void set_timer(TickTimer& timer, const Prospect& ahead, std::int64_t on) const {
-    timer.set(ahead.aim + on, [&] {
+    timer.set(ahead.aim + on, on < 0 ? TickTimer::For::kGlance : TickTimer::For::kTick, [&] {
       if (ahead.aim == kNone) return Nanos::zero();
       cotime_reading woke{};
       const std::int64_t now = ahead.paced ? ns(reader_.counter().now()) : read(woke).on_scale.time_ns;

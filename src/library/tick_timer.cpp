@@ -19,6 +19,7 @@ struct Appointment {
   Nanos period;
 };
 constinit thread_local std::array<Appointment, 8> appointments{};
+constinit thread_local RawTime last_answered = RawTime::min();  // The tick of this thread's last wait.
 
 // Returns the last tick of another cycle before it, if there is one.
 RawTime make_appointment(const Appointment& own, RawTime now) {
@@ -47,9 +48,13 @@ std::optional<Nanos> TickTimer::answer() {
   if (setting && (now >= setting->due || timer_.has_rung())) {
     Nanos slept = now - setting->made;
     if (setting->thread == ::pthread_self()) slept -= read_clock(CLOCK_THREAD_CPUTIME_ID) - setting->cpu_time;
-    // A loop that was busy all along is late by the lead itself, less its spare time.
-    if (now >= setting->due && slept >= kShortestSleep && !setting->in_turn)
+    // A loop that was busy all along is late by the lead itself, less its spare time. So is one that was in
+    // another cycle's wait.
+    const bool was_waiting = std::exchange(last_answered, setting->tick) >= setting->due;
+    if (now >= setting->due && slept >= kShortestSleep && !was_waiting)
       answers_.learn(now - setting->due, now);
+    pooled_ = pooled_ || answerer_.value_or(::pthread_self()) != ::pthread_self();
+    answerer_ = ::pthread_self();
     spare = std::clamp(slept + (setting->tick - now), Nanos::zero(), period_);
   }
   aim_.store(kNoAim, std::memory_order_relaxed);
@@ -57,15 +62,16 @@ std::optional<Nanos> TickTimer::answer() {
   return spare;
 }
 
-void TickTimer::ring_before(RawTime tick, RawTime now, Nanos timers_now) {
+void TickTimer::ring_before(RawTime tick, For purpose, RawTime now, Nanos timers_now) {
   const RawTime wanted = tick - std::min(answers_.lead(period_, Punctuality::kExact, now), kMostLateness);
   // Its wait would spin through that tick.
-  const RawTime others = make_appointment({this, tick, period_}, now);
+  const RawTime others =
+      purpose == For::kTick && !pooled_ ? make_appointment({this, tick, period_}, now) : RawTime::min();
   const RawTime due = std::max(wanted, others) - (tick - now) / kSteering;
   // It fails only if the program has closed the descriptor.
   static_cast<void>(timer_.set(timers_now + (due - now), TFD_TIMER_ABSTIME));
   const Nanos cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-  setting_ = {reader_.counter().now(), cpu_time, ::pthread_self(), due, tick, others > wanted};
+  setting_ = {reader_.counter().now(), cpu_time, ::pthread_self(), due, tick};
 }
 
 }  // namespace cotime::clock

@@ -392,6 +392,23 @@ TEST_F(Cycle, RingsNoSoonerThanAnEarlierTickOfTheSameLoop) {
   }).join();
 }
 
+TEST_F(Cycle, PutsOffNoRingThatAPoolOfThreadsAnswers) {
+  ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
+  rig.advance(3ms);
+  ASSERT_EQ(wait(), Given(COTIME_ON_TIME, 10'003, 0));
+  cotime_cycle_done(cycle.get());
+  rig.advance(10ms);
+  std::jthread([&] {
+    const OpenCycle earlier = open_cycle(clock, 10ms, 3ms - 20us, 1us);
+    ASSERT_GE(cotime_cycle_fd(earlier.get()), 0);
+    Nanos ahead{};
+    const std::function<void()> note = [&] { ahead = last_setting - read_clock(CLOCK_BOOTTIME); };
+    after_setting_a_timer = &note;
+    ASSERT_EQ(wait(), Given(COTIME_ON_TIME, 10'013, 0));
+    EXPECT_LT(ahead, 10ms - 150us);
+  }).join();
+}
+
 TEST_F(Cycle, SleepsForALoopThatWasTooBusyToSleepBeforeTheRing) {
   std::jthread([&] {
     ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
@@ -453,6 +470,8 @@ TEST_F(CycleInALoop, RingsOftenWhileUntrustedAndHoldsUpNoLoopAfterwards) {
   rig.mark();
   EXPECT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
   EXPECT_LE(time_to_ring(), 100ms);
+  pollfd bell{cotime_cycle_fd(cycle.get()), POLLIN, 0};
+  EXPECT_EQ(::poll(&bell, 1, 10'000), 1);
   ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
   for (int round = 0; round < 2; ++round, rig.advance(2ms)) rig.resync();
   rig.advance(1h);
@@ -500,6 +519,29 @@ TEST_F(CycleInALoop, GivesANewEdgeAfterASignal) {
   ASSERT_EQ(::epoll_wait(poller.get(), &event, 1, 10'000), 1);
   std::jthread([&] { EXPECT_EQ(step_or_sleep(cycle, tick), -EINTR); }).join();
   EXPECT_EQ(::epoll_wait(poller.get(), &event, 1, 10'000), 1);
+}
+
+TEST(CycleAtBoot, GivesALoopTheTickThatFellBetweenTwoGlances) {
+  Rig rig;
+  const Handle clock = rig.open();
+  const OpenCycle cycle = open_cycle(clock, 1h, 0h, 1us);
+  ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
+  cotime_tick tick{};
+  ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
+  rig.set(HostTime{10h - 20ms});
+  rig.advance(100ms);
+  EXPECT_EQ(cotime_cycle_wait(cycle.get(), &tick), COTIME_LATE);
+  EXPECT_EQ(Nanos{tick.deadline_ns}, 10h);
+}
+
+TEST(CycleAtBoot, HoldsUpNoLoopThatFirstAnswersAfterTheClockIsSet) {
+  Rig rig;
+  const Handle clock = rig.open();
+  const OpenCycle cycle = open_cycle(clock, 1h, 30min, 1us);
+  ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
+  rig.set(HostTime{10h});
+  cotime_tick tick{};
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
 }
 
 TEST(CycleAtBoot, RingsForTheFirstTickAfterTheClockIsSet) {
