@@ -17,6 +17,7 @@ cotime_test_module(waiting-driver driver.cpp)
 
 cotime_pytest(loops "live;long")
 cotime_pytest(contracts "live;long")
+cotime_pytest(open_bugs "live;long")
 cotime_pytest(drawn "live;long")
 cotime_pytest(command "live;long")
 cotime_pytest(wait "live;long")

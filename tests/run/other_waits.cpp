@@ -1,7 +1,9 @@
 // Under `cotime run`, tries every timed wait on a clock that has long drifted from the kernel's. It plays the
 // leading loop itself: the offset starts at ARGUMENT seconds, and falls by a fifth of the time that passes.
 // A deadline that reaches the kernel as it is makes this hang or exit 1.
+// A second argument, "poll" or "direct", makes it try only a wait that is known to fail.
 #include <linux/futex.h>
+#include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
 #include <sys/mman.h>
@@ -62,14 +64,38 @@ void check_order_between_threads() {
   pass_on();
 }
 
+void poll_a_slow_timer() {
+  pollfd bell{::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), POLLIN, 0};
+  const itimerspec setting{to_timespec(1s), to_timespec(1s)};
+  require(::timerfd_settime(bell.fd, 0, &setting, nullptr) == 0, "a setting");
+  for (std::uint64_t round = 0, count = 0; round < 5 && ::poll(&bell, 1, -1) == 1; ++round)
+    require(::read(bell.fd, &count, sizeof count) > 0, "poll");
+}
+
+// As io_uring's time-outs do, its deadline passes through no call of the C library.
+void sleep_directly() {
+  const Clock::time_point due = Clock::now() + 3s;
+  const timespec at = to_timespec(due.time_since_epoch());
+  long call = SYS_clock_nanosleep;
+  asm volatile("syscall"
+               : "+a"(call)
+               : "D"(CLOCK_MONOTONIC), "S"(TIMER_ABSTIME), "d"(&at)
+               : "rcx", "r11", "memory");
+  require(Clock::now() >= due, "direct");
+}
+
 }  // namespace
 
-int main(int /*argc*/, char** argv) {
+int main(int argc, char** argv) {
   sigset_t alarm;
   ::sigemptyset(&alarm);
   ::sigaddset(&alarm, SIGALRM);
   ::sigprocmask(SIG_BLOCK, &alarm, nullptr);
   start_drift(std::chrono::seconds{std::stol(argv[1])});
+  if (argc > 2) {
+    argv[2] == std::string("poll") ? poll_a_slow_timer() : sleep_directly();
+    ::_exit(0);
+  }
   check_order_between_threads();
 
   std::timed_mutex taken;

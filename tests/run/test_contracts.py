@@ -48,8 +48,9 @@ def test_a_small_fraction_of_the_period_is_one_loop_with_ticks_of_its_own(press,
 
 @pytest.mark.parametrize("case", ["stalls", "overruns"])
 def test_the_report_has_the_ticks_that_a_loop_has_lost(press, case):
+    began = time.monotonic_ns()
     [loop] = report_of(press, SLEEPS, case)["loops"]
-    assert loop["late"] >= 100
+    assert 100 <= loop["late"] <= (time.monotonic_ns() - began) // MS - loop["on_time"]
 
 
 @pytest.mark.parametrize("others_us", [[1200], [2000], [1000, 2000], [300, 700, 3000]], ids=str)

@@ -1,0 +1,55 @@
+"""What `cotime run` still gets wrong."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+from controller import MS, Controller, under_run
+from known_bug import known_bug, the_bug
+from rig import PREFIX, run
+
+TWO_PHASES = """
+import ctypes, threading, time
+PERIOD = 200_000_000
+def loop(deadline):
+    lateness = []
+    for _ in range(7):
+        deadline += PERIOD
+        ctypes.CDLL(None).clock_nanosleep(1, 1, (ctypes.c_long * 2)(*divmod(deadline, 10**9)), None)
+        lateness.append(time.monotonic_ns() - deadline)
+    least.append(min(lateness[4:]))
+
+least, start = [], time.monotonic_ns()
+threads = [threading.Thread(target=loop, args=[start + phase]) for phase in (0, PERIOD // 2)]
+[thread.start() for thread in threads]
+[thread.join() for thread in threads]
+print(least)
+"""
+
+
+@known_bug("run-second-loop-finds-itself-late")
+def test_each_loop_finds_itself_punctual(press):
+    result = run(*under_run(press, "--period", "200ms", sys.executable, "-c", TWO_PHASES), timeout=60)
+    with the_bug():
+        assert max(json.loads(result.stdout)) < 10 * MS
+
+
+@known_bug("run-tight-loop-wakes-late")
+def test_a_loop_with_little_to_spare_is_on_time(press):
+    controller = Controller(press, ["--period", "1ms", "--tolerance", "1us"], ["sleep:125000"])
+    controller.next_ticks(2000, 1, 125_000)
+    [loop] = controller.finish()["loops"]
+    with the_bug():
+        assert loop["on_time"] > loop["late"]
+
+
+@pytest.mark.parametrize("way", [
+    pytest.param("poll", marks=known_bug("run-polled-timer-is-ready-too-soon")),
+    pytest.param("direct", marks=known_bug("run-direct-deadlines-are-not-moved"))])
+def test_other_waits_keep_their_contract(press, way):
+    command = under_run(press, "--period", "1ms", "--max-error", "0", PREFIX / "tests/other_waits", "-5", way)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    with the_bug():
+        assert f"failed: {way}" not in result.stderr
+    assert result.returncode == 0, result.stderr
