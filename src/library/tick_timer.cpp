@@ -11,6 +11,9 @@ namespace {
 constexpr int kSteering = 1000;
 // Of ticks that are closer than this, either may seem the earlier by the counter.
 constexpr Nanos kTogether = std::chrono::microseconds{5};
+// A timer's interrupt holds up a spinning thread for some 20 us in a VM, so it must come this long before a
+// tick.
+constexpr Nanos kClearance = std::chrono::microseconds{50};
 
 // The next tick of a cycle that this thread serves.
 struct Appointment {
@@ -21,20 +24,24 @@ struct Appointment {
 constinit thread_local std::array<Appointment, 8> appointments{};
 constinit thread_local RawTime last_answered = RawTime::min();  // The tick of this thread's last wait.
 
-// Returns the last tick of another cycle before it, if there is one.
-RawTime make_appointment(const Appointment& own, RawTime now) {
+// Says when to ring. A wait must not spin through another cycle's earlier tick, so its ring falls within that
+// cycle's wait. That one begins soon enough to leave room for it.
+RawTime make_appointment(const Appointment& own, Nanos lead, RawTime now) {
   RawTime before = RawTime::min();
+  Nanos room{};
   Appointment* place = &*std::ranges::min_element(appointments, {}, &Appointment::tick);
   for (Appointment& other : appointments) {
+    if (other.timer == own.timer) place = &other;
+    if (other.timer == own.timer || other.timer == nullptr || now - other.tick >= other.period) continue;
     const Nanos ahead = own.tick - kTogether - other.tick;
-    if (other.timer == own.timer) {
-      place = &other;
-    } else if (other.timer != nullptr && now - other.tick < other.period && ahead >= Nanos::zero()) {
-      before = std::max(before, other.tick + ahead / other.period * other.period);
-    }
+    const std::int64_t earlier = ahead < Nanos::zero() ? 0 : ahead / other.period + 1;
+    const RawTime after = other.tick + earlier * other.period;
+    if (earlier > 0) before = std::max(before, after - other.period);
+    if (after - own.tick < kMostLateness) room = kClearance;
   }
   *place = own;
-  return before;
+  const RawTime wanted = own.tick - std::min(lead + room, kMostLateness);
+  return wanted < before ? std::max(before - kClearance, own.tick - kMostLateness) : wanted;
 }
 
 }  // namespace
@@ -63,11 +70,10 @@ std::optional<Nanos> TickTimer::answer() {
 }
 
 void TickTimer::ring_before(RawTime tick, For purpose, RawTime now, Nanos timers_now) {
-  const RawTime wanted = tick - std::min(answers_.lead(period_, Punctuality::kExact, now), kMostLateness);
-  // Its wait would spin through that tick.
-  const RawTime others =
-      purpose == For::kTick && !pooled_ ? make_appointment({this, tick, period_}, now) : RawTime::min();
-  const RawTime due = std::max(wanted, others) - (tick - now) / kSteering;
+  const Nanos lead = std::min(answers_.lead(period_, Punctuality::kExact, now), kMostLateness);
+  const bool takes_turns = purpose == For::kTick && !pooled_;
+  const RawTime wanted = takes_turns ? make_appointment({this, tick, period_}, lead, now) : tick - lead;
+  const RawTime due = wanted - (tick - now) / kSteering;
   // It fails only if the program has closed the descriptor.
   static_cast<void>(timer_.set(timers_now + (due - now), TFD_TIMER_ABSTIME));
   const Nanos cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);

@@ -382,13 +382,14 @@ TEST_F(Cycle, RevivesNoTickThatItHasCalledUntrusted) {
 }
 
 // Each has a new thread, which has learned nothing and serves no other cycle.
-TEST_F(Cycle, RingsNoSoonerThanAnEarlierTickOfTheSameLoop) {
+TEST_F(Cycle, RingsWithinTheWaitForAnEarlierTickOfTheSameLoop) {
   std::jthread([&] {
     const OpenCycle later = open_cycle(clock, 10ms, 3ms + 50us, 1us);
     ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
     const Nanos before = read_clock(CLOCK_BOOTTIME);
     ASSERT_GE(cotime_cycle_fd(later.get()), 0);
-    EXPECT_GE(last_setting - before, 3ms - 4us);
+    EXPECT_GE(last_setting - before, 3ms - 54us);
+    EXPECT_LE(last_setting - read_clock(CLOCK_BOOTTIME), 3ms - 50us);
   }).join();
 }
 
