@@ -9,17 +9,22 @@
 namespace cotime::vm {
 namespace {
 
-// True if a block of Jinja's, or a branch of one, ends after the element and did not begin after it.
+// True if a block, a branch or a comment ends after the element and did not begin after it. It knows those of
+// Jinja, Terraform, Go and Mustache.
 bool is_in_a_block(pugi::xml_node element) {
-  static const std::regex tag(R"(\{%[-+]?\s{0,99}(if|for|block|end(?:if|for|block)|else|elif)\b)");
+  enum Group : std::uint8_t { kOpeningWord = 1, kBranch, kOpeningSign };
+  static const std::regex tag(
+      R"((?:\{%|%\{|\{\{)[-+~]?\s{0,99})"
+      R"((?:(if|for|block|with|macro|range)|(else|elif)|end(?:if|for|block|with|macro)?)\b)"
+      R"(|(\{\{[#^]|\{#)|\{\{/(?!\*)|#\})");
   int depth = 0;
   for (auto node = element.next_sibling(); !node.empty(); node = node.next_sibling()) {
     const std::string text = node.value();
     for (std::sregex_iterator match(text.begin(), text.end(), tag); match != std::sregex_iterator{};
          ++match) {
-      const std::string word = (*match)[1];
-      if (word.starts_with('e') && depth == 0) return true;
-      if (!word.starts_with("el")) depth += word.starts_with("end") ? -1 : 1;
+      const bool opens = (*match)[kOpeningWord].matched || (*match)[kOpeningSign].matched;
+      if (!opens && depth == 0) return true;
+      if (!(*match)[kBranch].matched) depth += opens ? 1 : -1;
     }
   }
   return false;

@@ -67,6 +67,8 @@ def test_a_given_frequency_replaces_attachs_own_but_not_the_users(file):
     ('<memory unit="GiB">2</memory>', '{% if a %}PART{% else %}<memory unit="GiB">24</memory>{% endif %}'),
     ('<cpu mode="host-passthrough"/>', "{{if .a}}PART{{else}}PART{{end}}"),
     ('<clock offset="utc"/>', "{% if a %}PART{% if b %}{% endif %}{%- endif %}"),
+    *(('<clock offset="utc"/>', block) for block in (
+        "%{ if a }PART%{~ endif }", "{{ if .a }}PART{{- end }}", "{# PART #}", "{{#a}}PART{{/a}}")),
     ("kvm", "{{ type }}")])
 def test_a_template_is_refused_if_it_varies_what_attach_goes_by(file, part, varied):
     file.write_text(text := PRESS.replace(part, varied.replace("PART", part)))
