@@ -7,7 +7,9 @@
 **Cause.** The tool knew the folder's files and libvirt's VMs. Only the daemon still heard that guest.
 
 **Fix.** The daemon lists such guests in the file `without-region`, which exists only while there are any. The tool reads it while a daemon runs, and gives each a row and a broken link.
-A daemon that starts later cannot hear such a guest, so the row ends with a restart, unless libvirt knows the VM.
+
+**Open.** A daemon that starts later cannot hear such a guest, so the row ends with a restart, unless libvirt knows the VM. Keeping the name would call a VM broken that has been shut down since.
+Root's doctor could search for the lost file's holders, as `mark` does. That has not been tried. `test_the_next_daemon_knows_of_a_guest_without_its_region` is expected to fail.
 
 **Where else.** The metrics and the log already had these guests.
 

@@ -12,7 +12,8 @@ The command now writes the region before the copy. The other order would look li
 
 A region that no agent has reported in gives no answer, since a new one or one that was cut short is empty too. Deleting the copy at every end of a VM would have been simpler, but a paused VM that is saved would lose a consent that was said to stand.
 
-What is left takes all of this: the command has ended, the daemon misses the answer, and the region is deleted by hand before a daemon next starts. It misses one if it dies before its next look, or if the command is killed and answered between two looks.
+**Open.** What is left takes all of this: the command has ended, the daemon misses the answer, and the region is deleted by hand before a daemon next starts. It misses one if it dies before its next look, or if the command is killed and answered between two looks.
+The deleted region held the only record of the answer, and the copy exists for just that loss. `Hook.AnAnsweredConsentEndsThoughItsRegionIsDeletedWithNoDaemon` is expected to fail.
 
 **Where else.** `--all` takes the same path. The guest's own file ends with its epoch. Consent in advance is written anew at each launch.
 

@@ -3,6 +3,7 @@
 import signal
 import time
 
+from known_bug import known_bug, the_bug
 from rig import cotime, wait_for
 from test_doctor import broken_on_host, links
 
@@ -17,7 +18,7 @@ def test_a_mark_excuses_no_agent_that_was_silent_before(plant):
     assert broken_on_host(plant) == [("agent", "press")]
 
 
-def test_a_guest_that_runs_on_without_its_region_is_broken(plant):
+def lose_a_guests_region(plant):
     """As in a VM, this agent's own name for the region outlasts the host's."""
     plant.start_daemon()
     plant.boot("lathe")
@@ -32,9 +33,23 @@ def test_a_guest_that_runs_on_without_its_region_is_broken(plant):
     plant.wait_until("press", "SYNCED")
     (outside / "guest-press").unlink()
     wait_for(lambda: "no region" in cotime("status", "--regions", outside).stdout, 20, "row")
+
+
+@known_bug("doctor-misses-a-guest-with-no-region")
+def test_the_next_daemon_knows_of_a_guest_without_its_region(plant):
+    lose_a_guests_region(plant)
+    plant.kill(plant.daemon)
+    plant.start_daemon()
+    wait_for(lambda: not (plant.regions / "without-region").exists(), 20, "first look of the next daemon")
+    with the_bug():
+        assert "no region" in cotime("status", "--regions", plant.regions).stdout
+
+
+def test_a_guest_that_runs_on_without_its_region_is_broken(plant):
+    lose_a_guests_region(plant)
     assert broken_on_host(plant) == [("vm", "press")]
     plant.agents["press"].send_signal(signal.SIGKILL)
-    wait_for(lambda: "press" not in cotime("status", "--regions", outside).stdout, 20, "end of the row")
+    wait_for(lambda: "press" not in cotime("status", "--regions", plant.regions).stdout, 20, "end of the row")
 
 
 def test_a_program_that_stays_on_a_lost_page_gets_a_warning(plant):

@@ -239,6 +239,18 @@ TEST_F(Hook, OnlyAConsentThatHasHadNoAnswerReachesTheNextLaunch) {
   }
 }
 
+TEST_F(Hook, AnAnsweredConsentEndsThoughItsRegionIsDeletedWithNoDaemon) {
+  constexpr transport::HostConsent kConsent{1, 2, 3};
+  const auto running = launch(attached());
+  regions::map_region<GuestRegion>(regions / "guest-press", platform::Access::kWrite)
+      .as<GuestRegion>()
+      .report.write({});
+  regions.write("consent-guest-press", {reinterpret_cast<const char*>(&kConsent), sizeof kConsent});
+  fs::remove(regions / "guest-press");
+  run("release", attached());
+  known_bug("used-consent-reaches-the-next-launch", !launch(attached()).as<GuestRegion>().consent.read());
+}
+
 TEST_F(Hook, VmsWhoseNamesAndUuidsLookAlikeKeepTheirOwnRegions) {
   const auto first = launch(attached({.name = "Presse Süd"}));
   Definition other = attached({.name = "Presse Söd"});
