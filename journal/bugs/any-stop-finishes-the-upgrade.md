@@ -11,6 +11,8 @@ Having `state-folder` kill the agent would have cured one caller, and left `OOMP
 
 **Where else.** A way back that was interrupted between the link and the drop-in never got the drop-in. The link now comes last. If 0.6.0 began the upgrade, `postinst` takes the `ExecStop` out of its drop-in.
 
+**What the fix broke.** Its tester found that a removal no longer took the link away, so a fresh installation ran 0.5.0. And the command did nothing once the link was gone, so a killed one could not be repeated. `prerm` removes the links now, and the command always restarts.
+
 **Test.** `test_every_application_gets_the_kept_release_until_the_command_that_finishes`, in tests/packaging/test_guide_steps.py.
 
 **Cost.** An operator who follows 0.6.0's guide and restarts the unit stays on 0.5.0. dpkg and the tool both name the command.

@@ -7,6 +7,7 @@
 **Cause.** The earlier library was offered only through the loader's cache, by way of `/run/cotime-kept`. Whoever missed either got the new one.
 
 **Fix.** A second link lies in `/run/cotime`. Debian 12's loader searches the subfolders `tls` and `x86_64` of any folder first, so each gets a link to the library by one of the two. Python's path has both.
+The tester of the fix found that the tool knew only the first link, and that the second went with a lost folder. The tool tries both now, and each start of the unit makes the second again.
 These dangle once /run is empty, so a reboot finishes the upgrade even if nothing can be deleted from /usr. A diversion, or a copy under a higher version, would have to be undone at that boot.
 
 It does not reach a program that loads the library by its absolute path. And glibc 2.37 no longer searches those subfolders, which matters when the packages move to a later Debian.

@@ -15,15 +15,16 @@ namespace {
 // Until a guest's upgrade is finished, only the release that serves can read its clock: see
 // debian/keep-release.
 void give_way_to_kept_release(char** argv) {
-  constexpr const char* kKept = "/run/cotime-kept/bin/cotime";
+  const char* kept = "/run/cotime-kept/bin/cotime";
+  if (::access(kept, X_OK) != 0) kept = "/run/cotime/kept/bin/cotime";  // As a sandbox sees it.
   std::error_code unknown;
-  if (::access(kKept, X_OK) != 0 || std::filesystem::equivalent(kKept, "/proc/self/exe", unknown)) return;
+  if (::access(kept, X_OK) != 0 || std::filesystem::equivalent(kept, "/proc/self/exe", unknown)) return;
   if (::isatty(STDERR_FILENO) != 0) {
     std::cerr
         << "cotime: the earlier release still serves, and this is its tool. To finish the upgrade, reboot, "
            "or run /usr/libexec/cotime/finish-upgrade and restart each application.\n";
   }
-  ::execv(kKept, argv);
+  ::execv(kept, argv);
   cotime::throw_errno("cannot run the earlier release's tool");
 }
 

@@ -28,8 +28,8 @@ const char* cotime_strerror(int result) {
     case -EINVAL:
       return "not a clock page, or an invalid argument";
     case -EPROTO:
-      return "the clock page has another layout version than this library: after an upgrade, restart "
-             "cotime-guest and then this program";
+      return "the clock page has another layout version than this library: finish the upgrade, by a "
+             "reboot or /usr/libexec/cotime/finish-upgrade, and restart this program";
     case -ENODEV:
       return "the guest's region or vmclock device is gone, closed to this user or hidden from this process, "
              "and no agent is there to lend it";

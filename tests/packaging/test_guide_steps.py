@@ -16,6 +16,8 @@ pytestmark = needs_old_packages
 PACKAGES = ("cotime-guest", "cotime-tools", "libcotime0", "python3-cotime")
 UNITS = "/etc/systemd/system"
 STATE_LINES = f"{UNITS}/cotime-guest.service.d/state.conf"
+CONFIGURE_AFTER_0_6_0 = ("DPKG_MAINTSCRIPT_PACKAGE=cotime-guest "
+                         "/var/lib/dpkg/info/cotime-guest.postinst configure 0.6.0")
 CRASH = "kill -KILL $(systemctl show -P MainPID cotime-guest)"
 
 
@@ -60,20 +62,23 @@ def test_every_application_gets_the_kept_release_until_the_command_that_finishes
             "systemctl start sandboxed; cat /tmp/sandboxed")}
 
     write(vm, f"{UNITS}/sandboxed.service", "[Service]", "Type=oneshot",
-          "ExecStart=python3 /etc/application.py", "StandardOutput=truncate:/tmp/sandboxed",
+          "ExecStartPre=cotime now", "ExecStart=python3 /etc/application.py",
+          "StandardOutput=truncate:/tmp/sandboxed",
           "TemporaryFileSystem=/run", "BindPaths=/run/cotime")
     install(vm, "old")
     await_bound(vm)
     install(vm, "new")
     # As if 0.6.0 had begun the upgrade.
     vm.sh("echo 'ExecStop=+/bin/rm /run/cotime-kept' >>/run/systemd/system/cotime-guest.service.d/kept.conf; "
-          "DPKG_MAINTSCRIPT_PACKAGE=cotime-guest /var/lib/dpkg/info/cotime-guest.postinst configure 0.6.0")
+          + CONFIGURE_AFTER_0_6_0)
+    vm.sh("rm /run/cotime/kept")  # As the loss of that folder does.
     vm.sh("systemctl try-restart cotime-guest")  # As state-folder does when a disk has come.
     assert releases() == {"old"}
 
     write(vm, "/etc/cotime/guest.conf.d/new.toml", 'members = "nogroup"')
     vm.sh(CRASH)
     wait_for(lambda: "members" in vm.sh("journalctl -u cotime-guest"), 60, "refusal of the earlier agent")
+    vm.sh("rm /run/cotime-kept")  # As if a first try had been killed.
     vm.sh("/usr/libexec/cotime/finish-upgrade")
     assert releases() == {"True"}
 
@@ -129,10 +134,14 @@ def test_a_restored_real_time_guest_shuts_down_after_the_removal(power_on, share
     vm = host.boot("press")
     install(vm, "new")
     await_bound(vm)
+    cache = "/sys/block/pmem0/queue/write_cache"
+    vm.sh(f"echo 'write back' >{cache}; {CONFIGURE_AFTER_0_6_0}")
+    assert vm.sh(f"cat {cache}") == "write through"
     host.virsh("save", "press", shared / "saved")
     host.virsh("restore", shared / "saved")
     host.cotime("detach", "press")
     vm = host.shell()
-    vm.sh(f"/usr/bin/dpkg --force-depends --purge {' '.join(PACKAGES[:3])}")
+    vm.sh("ln -s /usr /run/cotime-kept")
+    vm.sh(f"/usr/bin/dpkg --force-depends --purge {' '.join(PACKAGES[:3])} && test ! -e /run/cotime-kept")
     vm.send("systemctl poweroff")
     wait_for(lambda: host.virsh("domstate", "press").strip() == "shut off", 120, "end")
