@@ -70,7 +70,7 @@ struct ClockModel {
   std::uint8_t withdraws = 0;
   // The operator lets it set the clock back. It counts only in the first model of an epoch.
   std::uint8_t by_consent = 0;
-  // The exchanges at `checked_at` were too slow to confirm the bounds before them, or barely fitted them.
+  // The exchanges at `checked_at` were too slow to confirm the bounds before them.
   std::uint8_t inconclusive = 0;
 };
 

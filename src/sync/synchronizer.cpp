@@ -133,7 +133,6 @@ void Synchronizer::heed_contradictions() {
 void Synchronizer::start_afresh() {
   estimator_.restart();
   policy_.restart();
-  squeeze_ = {};
   excess_.reset();
   round_by_path_ = {};
 }
@@ -172,8 +171,7 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   if (!evidence_.empty()) next.checked_at = evidence_.latest().at;
   // An exchange fits any error up to its round trip, so a slow one confirms nothing.
   const double round_trip = std::exchange(narrowest_, HUGE_VAL);
-  const bool squeezed = !evidence_.empty() && squeeze_.shows_in(evidence_.latest(), round_trip);
-  next.inconclusive = squeezed || round_trip > 2 * real(current.bound.initial) + real(kSyncedLimit) ? 1 : 0;
+  next.inconclusive = round_trip > 2 * real(current.bound.initial) + real(kSyncedLimit) ? 1 : 0;
   if (std::exchange(contradicted_, false)) counted_ = current.contradictions + 1;
   next.contradictions = std::max(current.contradictions, counted_);
   const bool synced = next.ceiling == Status::kSynced;

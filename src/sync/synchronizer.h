@@ -19,7 +19,6 @@
 #include "sync/memory.h"
 #include "sync/policy.h"
 #include "sync/settings.h"
-#include "sync/squeeze.h"
 
 namespace cotime::sync {
 
@@ -114,7 +113,6 @@ class Synchronizer {
 
   std::optional<Delays> excess_;  // In this round: see UsefulRounds.
   double narrowest_ = HUGE_VAL;   // The width of its best bracket.
-  Squeeze squeeze_;
   // The least delays of each path's unhurried samples.
   PerPath<std::optional<Delays>> round_by_path_;
   PerPath<std::optional<Delays>> last_by_path_;
