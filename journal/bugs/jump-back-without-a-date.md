@@ -26,3 +26,17 @@ With the judge strict again, the same cut failed 3 runs of 6 without that step a
 |---|---|
 | Trust the counter for up to half a second past the agent's last look | A short leap whose marker the cut erased would become a lead |
 | Name the new page only once the daemon has written its time into the new region | Handles would stand just as low meanwhile, and there may be no daemon |
+
+**Built for members, and not yet in the product.** In [experiments/latest_reading](../../experiments/latest_reading), members share the exact time of their last reading, and so do an observer's threads.
+A lower reading is lifted to it, with a bound that is as much wider. Holding the clock instead would turn any skew between CPUs into dropouts.
+
+| a read, over `clock_gettime`, in three alternating runs on a busy machine | without | with |
+|---|---|---|
+| one thread | 1.08 to 1.11 | 1.21 to 1.37 |
+| four spinning threads | 1.11 to 1.17 | 3.4 to 5.0 |
+
+The measuring thread's 5 million readings in each run were all SYNCED.
+We first thought that the word need not fall at a consent, as it counts only within one quantum. But a clock that is set back comes to that quantum again, and two drawn histories showed SYNCED readings stepping or out of order there. The epoch is now mixed in.
+Then no member or thread read below another in 20,000 histories of each kind, with one kind cut short. Where nothing drops a late bend, a marker's lead reached 74 µs, as it does at other seeds without the patch.
+
+It changes every read, so it waits for a run of CI by itself. No live test has run with it, and neither has its merge with the commit that is named for it.
