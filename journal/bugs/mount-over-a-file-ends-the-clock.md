@@ -8,4 +8,6 @@
 
 **Fix.** A draft is refused if either path is a mount point or a folder. Handles keep the old files, as after any failed draft, and `cotime status` says that the page is lost. Linux before 5.8 does not show a mount point in that way.
 
-**Test.** `Identity.FilesThatCannotBeReplacedAreNotEnded`.
+**Open.** No new handle opens until the mount goes. The agent could lend the page too, which was not tried.
+
+**Tests.** `Identity.FilesThatCannotBeReplacedAreNotEnded`, and `Identity.ANewHandleOpensUnderSuchAMountToo`, which is expected to fail.

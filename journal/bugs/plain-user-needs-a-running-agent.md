@@ -9,4 +9,4 @@
 **Fix.** That is now `-ENODEV`, whose text names the agent, and the manual says who needs one. Such a user still cannot open the clock until the agent is back.
 A handle without the region would miss markers, and a region that is open to all would show each guest of a host the others' exchanges.
 
-**Test.** `Membership.AUserWhoLacksOnlyTheAgentIsToldSo`.
+**Test.** `Membership.AUserWhoLacksOnlyTheAgentIsToldSo`, in which the opening itself is expected to fail.
