@@ -8,6 +8,8 @@
 
 **Fix.** The agent takes that epoch from the bequest. A clock that starts afresh by the host's consent then releases the handles, as it did by the guest's own.
 The first fix did so after any loss, and the tester of the fixes saw a needless consent begin an epoch.
-If the region is lost too, nothing tells a standing consent of the host's from a spent one. Order then comes first, and `cotime new-epoch --force` releases the handles.
+The second would not start from a marker's date while such a consent stood, and CI found a clock with no time. An old copy of the region brings a spent consent back with its bequest, so only a clock that has no time may heed the two. Such a copy does then release the handles.
 
-**Test.** `KeptConsents.TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead`.
+**Open** if the region is lost too, or the clock starts from a marker that came while the daemon was down. Nothing tells a standing consent from a spent one there. Order comes first, and `cotime new-epoch --force` releases the handles.
+
+**Test.** `KeptConsents.TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead`. The test after it is expected to fail.

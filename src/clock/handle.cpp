@@ -208,7 +208,9 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     if (result.doubts) outcome = doubted(outcome);
     if (outcome.mark != before && !swap_mark(before, outcome.mark)) continue;
     if (is_first_to_meet(result.seen, counted, met)) least = counted.reported + 1;
-    std::uint32_t disruptions = counted.reported + 1;  // The loss counts for good on the next files.
+    // A loss counts once the handle has a time that it can disrupt, and for good on the next files.
+    std::uint32_t disruptions =
+        counted.reported + static_cast<std::uint32_t>(outcome.reading.status != Status::kUnsynced);
     if (!result.lost &&
         !count(counted, terms.disruptions, least, outcome.disrupted, outcome.alone, disruptions))
       continue;
@@ -225,7 +227,7 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
 Issued HandleState::at_mark() const {
   const Cover cover = mark().cover;
   const std::uint32_t reported = load(count_).reported + 1;
-  if (!cover.present()) return {{0, COTIME_UNBOUNDED, COTIME_UNSYNCED, reported, 0}, 0};
+  if (!cover.present()) return {{0, COTIME_UNBOUNDED, COTIME_UNSYNCED, reported - 1, 0}, 0};
   return {{ns(cover.top()), COTIME_UNBOUNDED, COTIME_HOLDOVER, reported, private_epoch(kLostSpell)}, 0};
 }
 

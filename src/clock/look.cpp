@@ -26,8 +26,8 @@ void copy_terms(const Page& page, std::uint64_t head, Cover ceiling, Terms& term
 
 // Members had got as far as the ceiling, unless it is that which has been written over.
 Verdict judge_lost(const Terms& terms, Cover ceiling, View view) {
-  // The ceiling of a clock that was never set is at zero.
-  if (terms.generation == 0 && ceiling.present() && ceiling.foot() > HostTime{})
+  // The ceiling of a clock that was never set is at zero, until the agent raises it to follow the next.
+  if (!terms.is_set() && ceiling.present() && ceiling.foot() > HostTime{})
     return {.held = true, .stand = ceiling.top()};
   HostTime reached = held_time(terms.last.model, terms.published_at);
   const bool plausible =

@@ -106,7 +106,6 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const bool ours = bequest && bequest->label == owner_.label(next->notes.header) && bequest->epoch != 0;
   const bool counts = ours && (reach ? note_.generation - bequest->generation <= 1
                                      : next->host_status().consented_timescale.load() == 0);
-  if (ours && !reach) note_.epoch = bequest->epoch;  // The one that such a consent names.
   if (counts) {
     const HostTime time = bequest->time_at(view, next->notes.header.tick_scale);
     if (!reach) reach = {time, bequest->epoch, bequest->timescale};
@@ -114,8 +113,10 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   }
   // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
   const records::Dated& date = view.marked;
-  if (had_time_ && !reach && !ours && date.timescale != 0 && date.time >= view.host.time)
+  if (had_time_ && !reach && date.timescale != 0 && date.time >= view.host.time)
     reach = {date.time, date.timescale, date.timescale};
+  // The host's consent names that epoch. Both may be of an old copy, so no clock that has a time heeds them.
+  if (ours && !reach) note_.epoch = bequest->epoch;
   if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),
                              reach->timescale);
@@ -297,6 +298,9 @@ bool Publisher::publish(ClockModel model) {
   const std::unique_lock staying(mending_, std::try_to_lock);
   // A model that was made before the last new files is of the old ones' epoch.
   if (!staying || !caught_up_ || stranded_) return false;
+  // A handle that is left on an unset page must have a time as soon as any other has.
+  if (note_.epoch == 0 && model.ceiling != Status::kUnsynced)
+    ended_.raise_below(Cover::of(time_at(model, model.slew.anchor), 0));
   // Nobody can tell any more what the lost files' readers have seen in the timescale's own epoch.
   if (had_time_ && note_.epoch == 0) model.epoch = drawn_epoch(model.epoch, files_->notes.header.claim);
   const bool taken =

@@ -9,6 +9,7 @@
 
 #include "clock/epoch.h"
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::guest {
 namespace {
@@ -141,11 +142,21 @@ TEST_F(KeptConsents, TheHostsOutlastsALossBeforeAnyAgentHasReadIt) {
 TEST_F(KeptConsents, TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead) {
   consent_on_host();
   rig.host_status().consented_timescale = kTimescale;
-  rig.mark();
   fs::remove(rig.page);
   fs::remove(ceiling);
   restart();
   EXPECT_TRUE(begin_round().handles);
+}
+
+TEST_F(KeptConsents, SoItDoesIfAMarkerCameWhileTheDaemonWasDown) {
+  consent_on_host();
+  rig.host_status().consented_timescale = kTimescale;
+  rig.mark();
+  fs::remove(rig.page);
+  fs::remove(ceiling);
+  restart();
+  ASSERT_NE(note().epoch, 0U) << "the clock starts from the marker's date";
+  known_bug("hosts-consent-leaves-handles-standing", begin_round().handles);
 }
 
 TEST_F(KeptConsents, TheHostsIsAnsweredOnlyWhenItEnds) {

@@ -130,7 +130,8 @@ TEST_F(Identity, FilesThatCannotBeReplacedAreNotEnded) {
 TEST_F(Identity, ANewHandleOpensUnderSuchAMountToo) {
   const fs::path empty = rig.folder.write("empty", "");
   const int failure = in_child([&] {
-    const bool mounted = get_own_mounts() && ::mount(empty.c_str(), rig.page.c_str(), nullptr, MS_BIND, nullptr) == 0;
+    const bool mounted =
+        get_own_mounts() && ::mount(empty.c_str(), rig.page.c_str(), nullptr, MS_BIND, nullptr) == 0;
     return mounted ? -open_result(rig.page) : kCannotIsolate;
   });
   if (failure == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";

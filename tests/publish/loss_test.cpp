@@ -322,7 +322,7 @@ TEST_F(Loss, ACopyOfThePageShowsThatThereWasOneThoughEveryOtherRecordIsLost) {
   expect_followed();
 }
 
-TEST_F(Loss, AHandleThatCannotLeaveAnUnsetPageIsGivenNoTime) {
+TEST_F(Loss, AHandleThatCannotLeaveAnUnsetPageIsGivenATimeNoLaterThanTheOthers) {
   Rig early;
   clock = early.open();
   const Application stranded = application([] {
@@ -331,8 +331,17 @@ TEST_F(Loss, AHandleThatCannotLeaveAnUnsetPageIsGivenNoTime) {
   });
   fs::remove(early.page);
   early.mend();
+  const cotime_reading unset = stranded.ask();
+  EXPECT_EQ(unset.status, COTIME_UNSYNCED);
+  cotime_reading first{};
+  early.hook.action = [&](platform::Point point) {
+    if (point == platform::Point::kPublishFlipped) first = stranded.ask();
+  };
   early.set();
-  EXPECT_EQ(stranded.ask().status, COTIME_UNSYNCED);
+  EXPECT_TRUE(distrusted(first) && is_private(first.epoch));
+  EXPECT_GT(first.disruptions, unset.disruptions);
+  EXPECT_LE(first.time_ns, ns(early.truth()));
+  EXPECT_GT(first.time_ns, ns(early.truth() - 1ms));
   EXPECT_EQ(now(early.open()).status, COTIME_SYNCED);
 }
 
