@@ -13,7 +13,7 @@ namespace cotime::clock {
 constexpr std::uint64_t kEarlierVersion = 2;
 
 // How a page of the earlier layout ran on from its last round.
-struct Course {
+struct EarlierCourse {
   ClockModel model;
   Markers markers;  // It holds only as long as these do.
   std::uint64_t tick_scale = 0;
@@ -25,7 +25,7 @@ struct Reach {
   std::uint64_t epoch = 0;
   std::uint64_t timescale = 0;
   bool consented = false;  // Its page, of the earlier layout, holds a consent.
-  std::optional<Course> course;
+  std::optional<EarlierCourse> course;
 };
 
 // Takes the bound from that page's readers for good. Empty unless it is such a page, has the boot and the
