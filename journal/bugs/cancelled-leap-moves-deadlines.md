@@ -8,6 +8,6 @@
 
 **Fix.** A step while a leap is announced flags it as doubtful, across restarts too, and deadlines in UTC beyond it have no bound. Readings and cycles beyond it get a second more, until the daemon has seen whether it came. Dropping the leap would be wrong if the time daemon arms it again.
 
-**What is open.** A step from before the boot's first daemon is not seen, and the kernel does not tell whether its leap is still armed. Doubting every leap that is announced at that daemon's start would cure it, and was not tried.
+At first only deadlines heeded the flag, and only a step that a daemon had seen raised it. A second tester showed both. The kernel does not tell whether its leap is still armed, so the boot's first daemon now doubts any that it finds announced.
 
-**Test.** `Leap.BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped` in tests/utc/calendar_test.cpp. `InsertedLeap.IsDoubtedAfterAStepFromBeforeTheFirstDaemon` is expected to fail.
+**Test.** `Leap.BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped` in tests/utc/calendar_test.cpp. Also tests/utc/test_cancelled_leap.py.

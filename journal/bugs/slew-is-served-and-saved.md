@@ -6,6 +6,8 @@
 
 **Cause.** After a trouble the watch forgot the rate, and took any steady one after 200 ms.
 
-**Fix.** It remembers the rates that it last served, and waits for one of them, or for 10 s of a new one. A lasting change of rate now costs those 10 s. A longer slew cannot be told from such a change, and is still served and saved. So the next automatic save after any disruption comes within 8 s, and no longer up to 10 minutes.
+**Fix.** A rate that is over 500 ppm off, and further off than the last that was served, must last 10 s. A slower or longer slew cannot be told from a lasting correction, and is still served and saved.
+At first any new rate had to wait. A daemon that started during a slew then refused the true rate for 10 s, as a second tester found.
+To limit the rest, the next automatic save after any disruption comes within 8 s, and no longer up to 10 minutes.
 
 **Test.** `test_a_reference_is_not_served_in_the_middle_of_a_slew_that_breaks_its_limit` in tests/utc/test_steered_references.py, and `AutomaticSaves.ComeSoonAfterADisruption`.

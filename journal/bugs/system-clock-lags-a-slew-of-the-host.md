@@ -29,6 +29,15 @@ We had guessed that ten times the rate would be needed for 10 ppm. Four times ne
 But the shipped feed already takes an agent from 0.17 to 0.20% of a core to 0.40 to 0.48%, in three spans of 5 s on a busy VM. At 40 Hz the feed would cost about 1% in every guest, before chronyd's own share, and still not 1 µs at 20 ppm.
 A host that needs 1 µs in UTC must keep a steering limit of about 1 ppm anyway, and the shipped rate holds that. So it stays.
 
+**The whole chain at 80 Hz.** We then built it (experiments/feed_rate/80hz.patch), with the real daemon, agent and chronyd on stand-ins for the two kernels' clocks. Each slew lasted 2 s, in three alternating runs.
+
+| feed | worst at 20 ppm, µs | at 500 ppm, µs | agent and chronyd, % of a core |
+|---|---|---|---|
+| 10 Hz | 7.5, 10.9, 11.0 | 370, 345, 340 | 0.72, 0.78, 0.62 |
+| 80 Hz | 1.9, 2.1, 1.9 | 45, 45, 45 | 3.3, 3.2, 3.3 |
+
+That is still over 1 µs at 20 ppm, and 24 guests would take most of a core. It was not adopted.
+
 **A limit.** It is among the assumptions in docs/reference/promises.md. A program that needs a bound uses libcotime's UTC, whose bound covers a change of rate.
 
 **Test.** `test_the_system_clock_stays_within_1us_when_the_host_begins_to_slew` in tests/guest/test_chrony.py.

@@ -79,10 +79,12 @@ ReferenceWatch::ReferenceWatch(const Options& options, const Reference& referenc
   served_rates_ = evidence_.proved.frequency;
 }
 
-// A slew is steady too, but it must end, and would then make every bound false once more.
+// A fast slew is steady too, but it must end, and would then make every bound false once more.
 bool ReferenceWatch::settled() const {
   constexpr Nanos kLastingRate = std::chrono::seconds{10};
-  const bool is_back = !served_rates_.intersect(proof_.latest().frequency).empty();
+  constexpr double kMostCorrection = 500 * sync::kPpm;  // That the kernel makes to a frequency.
+  const bool is_back = std::abs(proof_.latest().frequency.middle()) <=
+                       std::max(kMostCorrection, served_rates_.farthest_from(0));
   return last_check_ > last_trouble_ + (is_back ? kHoldDown : kLastingRate);
 }
 

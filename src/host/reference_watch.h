@@ -78,7 +78,7 @@ class ReferenceWatch {
   [[nodiscard]] ReferenceStanding::Word check();
 
   // False for a hold-down after this watch learned of a trouble. Its proof began again then, and vouches for
-  // nothing before. A steered reference must also be back at its rate, or have kept the new one for long.
+  // nothing before. A steered reference must also have left a fast slew, or have kept its rate for long.
   [[nodiscard]] bool settled() const;
 
  private:

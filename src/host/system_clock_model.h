@@ -45,6 +45,8 @@ class SystemClockModel {
   void inherit(const records::Translation& last, platform::SystemClock::Setting setting);
   // Guests may already have read so much of the reference's time to come.
   void doubt_next(Nanos span) { set_back_ = span; }
+  // The clock may have been stepped since a leap that is announced now.
+  void doubt_leap() { leap_in_doubt_ = true; }
 
   // Counts a step if the clock has been set since the last call. That needs no reference, which may step with
   // the clock or be in doubt. Call it before each add() and break_off().

@@ -51,6 +51,7 @@ SystemClockWatch::SystemClockWatch(const Options& options, const Reference& refe
     logged_dropouts_ = count > 0 && last->dropouts.numbered(count).length == kUnbounded ? count - 1 : count;
   }
   has_inherited_ = last.has_value();
+  if (!last) model_.doubt_leap();
   utc_dropouts_.write(counter_.dropouts());
   source_answers_->write({{.program = notes_.time_daemon.read().value_or(records::SourceProgram::kNone)}});
   tend();

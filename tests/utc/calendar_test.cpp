@@ -71,16 +71,6 @@ TEST_P(Leap, BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped) {
   }
 }
 
-TEST(InsertedLeap, IsDoubtedAfterAStepFromBeforeTheFirstDaemon) {
-  Rig rig(kDeclared + event("at = 2\nstep_ns = 1000000") + event("at = 20\nleap = 'insert'"));
-  rig.now = 3s;
-  rig.restart_daemon();
-  rig.run_until(18s);
-  const Nanos midnight = rig.truth.calendar(3s).leap_at;
-  ASSERT_LT(rig.back(midnight - 1500ms).error_ns, 10'000);
-  known_bug("cancelled-leap-moves-deadlines", rig.back(midnight + 200ms).error_ns >= Nanos{1s}.count());
-}
-
 TEST(SlightBreach, LeavesNoWrongDeadlineAfter20ms) {
   Rig rig(kDeclared + event("at = 5\nrate_ppm = 2"));
   rig.run_until(5030ms);

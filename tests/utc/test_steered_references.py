@@ -91,3 +91,14 @@ def test_a_limit_that_was_raised_holds_from_the_restart(plant):
     host.upsets[RAMP_FROM] = raw_ns()
     time.sleep(5)
     assert host.metric("reference_alarms_total") == 0
+
+
+def test_a_daemon_that_starts_in_a_slew_serves_the_true_rate_soon_after_it(plant):
+    host = Host(plant, "tai")
+    plant.kill(plant.daemon)
+    (plant.regions / "daemon.notes").unlink()
+    host.upsets[HASTE_FROM] = began = raw_ns()
+    host.start()
+    time.sleep(4.3)
+    plant.wait_until("press", "SYNCED")
+    assert raw_ns() - began < 12e9
