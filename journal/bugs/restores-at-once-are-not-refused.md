@@ -10,6 +10,9 @@
 
 Keeping the trial's file for `prepare` would reserve the room. But libvirt calls `restore` also for a VM that is running already, and no later step would then free the 32 MiB.
 
+**What the fix broke.** Its tester found that a restore which libvirt fails before `prepare` leaves the note, so the next start with no room was refused. We had wrongly thought that `release` follows every failure.
+The note now counts only for the same name, and for a minute. See `Hook.ALoadThatLibvirtGaveUpKeepsNoVmFromStarting`.
+
 **Where else.** A trial could take the room of a cold start too, which the turns prevent. A revert has no step of its own, and goes ahead as the manual says.
 
 **Test.** `Hook.ALoadIsRefusedIfItsRegionCanNoLongerBeMade`.

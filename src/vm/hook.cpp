@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <fstream>
 
 #include "base/errors.h"
 #include "platform/scheduling.h"
@@ -68,10 +69,11 @@ class Launcher {
       refuse(error.what());
     }
     regions::remove_entry(trial);
-    attempt([&] { replace_text(resume_note(), ""); });
+    attempt([&] { replace_text(resume_note(), definition_.name()); });
   }
 
   void prepare(std::int64_t daemon) const {
+    const bool resumes = take_resume_note();
     attempt([&] { lock_alias(places_, devices_.region, uuid_, daemon); });
     attempt([&] { end_launch(uuid_); });  // In case libvirt missed the end of the last one.
     // From here on, QEMU finds this launch's region or zeros, and a restored guest trusts neither unchecked.
@@ -79,7 +81,7 @@ class Launcher {
     LaunchRecord record{.alias = devices_.region, .vm = definition_.name(), .starter = process_id(daemon)};
     const std::string doubt = doubt_of_tsc();
     record.trouble = attempt([&] { provide_region(record, doubt.empty()); });
-    if (std::error_code absent; fs::remove(resume_note(), absent) && record.guest.empty()) {
+    if (resumes && record.guest.empty()) {
       release();
       refuse(record.trouble);
     }
@@ -151,6 +153,17 @@ class Launcher {
 
   // Nothing else tells `prepare` that the VM is about to resume, and not to boot.
   [[nodiscard]] fs::path resume_note() const { return places_.running() / (uuid_ + ".resumes"); }
+
+  // A load that libvirt gives up before `prepare`, as over a changed name, tells no hook and leaves its note.
+  [[nodiscard]] bool take_resume_note() const {
+    constexpr auto kLongestWayToPrepare = 60s;  // Twice libvirt's wait for a VM that is busy.
+    std::string name;
+    std::getline(std::ifstream{resume_note()}, name);
+    std::error_code absent;
+    const auto written = fs::last_write_time(resume_note(), absent);
+    return fs::remove(resume_note(), absent) && name == definition_.name() &&
+           written > fs::file_time_type::clock::now() - kLongestWayToPrepare;
+  }
 
   [[nodiscard]] fs::path blank() const { return places_.lasting() / ("blank-" + uuid_); }
 

@@ -210,6 +210,18 @@ TEST_F(Hook, ALoadIsRefusedIfItsRegionCanNoLongerBeMade) {
   EXPECT_FALSE(signal(launch(press)).present());  // A start still goes ahead.
 }
 
+TEST_F(Hook, ALoadThatLibvirtGaveUpKeepsNoVmFromStarting) {
+  for (const bool renamed : {true, false}) {
+    fs::remove(regions.path());
+    run("restore", attached());
+    const fs::path note = places.running() / (attached().uuid() + ".resumes");
+    if (!renamed) fs::last_write_time(note, fs::last_write_time(note) - 1h);
+    fs::remove(regions.path());
+    std::ofstream{regions.path()} << "in the way";
+    EXPECT_FALSE(signal(launch(attached({.name = renamed ? "lathe" : "press"}))).present());
+  }
+}
+
 TEST_F(Hook, ABlankPmemDeviceIsDescribedAsARegionIs) {
   const Definition press = attached();
   const auto description = [&] {
