@@ -6,11 +6,11 @@
 
 **Cause.** The daemon announced the number of regions as the number of guests. Each agent rests for that many times what it has spun.
 
-**Fix.** The daemon counts the guests that have booked a round in the last 3 s. Silent ones can bring the count only up to 488, the places in one tick, at which every guest still has its usual rate.
+**Fix.** The daemon counts the guests that have booked a round in the last 3 s. Silent ones can bring the count only up to 488, the places in one tick. The tester's load then needed 1.5 s.
 Not counting them at all lost: a paused guest is silent too, and a host of them would then return with no restraint until the daemon's next look. Leaving out just those that stopped cleanly would miss killed containers and unused regions.
 
 **Test.** The tests of `Crowd`, in tests/host/crowd_test.cpp.
 
 **Cost.** More than 488 guests that boot or resume together are taken for 488 until they have booked.
 
-**Left.** Such regions still [take up ports](departed-guests-use-up-the-ports.md).
+**Left.** Such regions still [take up ports](departed-guests-use-up-the-ports.md), and [slow the rounds of an own oscillator](own-oscillator-is-wrong-for-longer.md).

@@ -2,7 +2,7 @@
 
 **Found by** the tester of the exchange. **Open.**
 
-**How it shows.** After an unannounced jump of 1 ms, a guest with `oscillator = "own"` read SYNCED and wrong for up to 84 ms beside 350 others. The manual promises 9 ms.
+**How it shows.** After an unannounced jump of 1 ms, a guest with `oscillator = "own"` read SYNCED and wrong for up to 84 ms beside 350 others. The manual promises 9 ms. The regions of 400 guests that had left gave 66 ms on an idle host.
 
 **Cause.** Only an exchange shows such a jump. By default an own oscillator slows to 32 rounds a second on a busy host, and further in a crowd. A guest also rests after a slow round, and a full host wakes it late.
 

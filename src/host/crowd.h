@@ -9,7 +9,7 @@
 namespace cotime::host {
 
 // A silent guest may be paused, and about to return with many others. Or it may have left its region for
-// good. So such guests count only as far as a tick has places for them, which slows nobody's usual rate.
+// good. So such guests count only as far as a tick has places for them, which delays no recovery by much.
 [[nodiscard]] inline std::size_t crowd_of(const PortTable& port_table, HostTime now) {
   constexpr std::size_t kPlaces = rounds::kTick / rounds::kPlace;
   constexpr Nanos kSilence = std::chrono::seconds{3};  // No guest that runs rests for so long.

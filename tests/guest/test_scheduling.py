@@ -36,6 +36,24 @@ def priorities(process):
     return {stat[1].strip("()"): int(stat[39]) for stat in stats}
 
 
+def synced_without_yielding(plant):
+    with (plant.folder / "samples").open("w") as samples:
+        sampler = plant.start(PREFIX / "examples/sampler", 4, env={"COTIME_CLOCK": plant.clock("press")},
+                              stdout=samples, **on(CORES[-1:], 70))
+    assert sampler.wait(20) == 0
+    return [int(line.split()[-1]) for line in (plant.folder / "samples").read_text().splitlines()]
+
+
+@needs_real_time
+@known_bug("rescuer-is-too-slow-for-a-short-margin")
+def test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms(plant):
+    plant.start_daemon(**on(CORES[:1]))
+    plant.boot("press", "--oscillator", "own", "--envelope-step-ppm", 50, **on(CORES[-1:]))
+    synced = synced_without_yielding(plant)
+    with the_bug():
+        assert min(synced) == SAMPLES_PER_LINE
+
+
 @needs_real_time
 @pytest.mark.parametrize("oscillator", ["auto", "own"])
 def test_a_sampler_that_never_yields_stays_synced(plant, oscillator):
@@ -44,11 +62,7 @@ def test_a_sampler_that_never_yields_stays_synced(plant, oscillator):
     plant.boot("press", "--oscillator", oscillator, "--max-unchecked-s", 1, env=WATCHED, **on(CORES[-1:]))
     time.sleep(1)
     stolen = stolen_seconds(CORES)
-    with (plant.folder / "samples").open("w") as samples:
-        sampler = plant.start(PREFIX / "examples/sampler", 4, env={"COTIME_CLOCK": plant.clock("press")},
-                              stdout=samples, **on(CORES[-1:], 70))
-    assert sampler.wait(20) == 0
-    synced = [int(line.split()[-1]) for line in (plant.folder / "samples").read_text().splitlines()]
+    synced = synced_without_yielding(plant)
     if min(synced) < SAMPLES_PER_LINE:
         require_quiet_machine(stolen_seconds(CORES) - stolen)
     assert sum(synced) == len(synced) * SAMPLES_PER_LINE == 4 * 50_000

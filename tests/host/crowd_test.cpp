@@ -25,7 +25,7 @@ std::size_t crowd_with(std::size_t running, std::size_t silent) {
   return crowd_of(table, kPresent);
 }
 
-TEST(Crowd, OfGuestsThatHaveLeftLeavesTheOthersTheirUsualRate) {
+TEST(Crowd, OfGuestsThatHaveLeftFitsInOneTick) {
   EXPECT_LE(rounds::least_period(crowd_with(24, 4000)), rounds::kTick);
 }
 
