@@ -7,7 +7,7 @@
 **Cause.** So short a wait only spins.
 
 **Fix.** With under 150 µs to spare, a loop sleeps in the kernel. A timer's thread may come just before its tick because it was woken late, so its CPU time decides. Its bell then rings at the tick itself.
-With an early bell and a second sleep, the two interrupts still left the thread below under 0.1% of the core. It now gets 3.8%, against 8.2% with no `cotime run`.
+With an early bell and a second sleep, the two interrupts still left the thread below under 0.1% of the core. For a timer that is [only a part of a cure](run-tight-timer-takes-the-spare-time.md).
 
 **Cost.** Such a loop is as late as the kernel wakes it, by some microseconds.
 

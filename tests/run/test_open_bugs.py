@@ -53,3 +53,12 @@ def test_other_waits_keep_their_contract(press, way):
     with the_bug():
         assert f"failed: {way}" not in result.stderr
     assert result.returncode == 0, result.stderr
+
+
+@known_bug("run-tight-timer-takes-the-spare-time")
+def test_a_timer_with_little_to_spare_is_not_set_again_at_each_read(press):
+    command = under_run(press, "--period", "1ms", PREFIX / "tests/timer_cases", "tight")
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    with the_bug():
+        assert "each read sets the timer" not in result.stderr
+    assert result.returncode == 0, result.stderr

@@ -125,6 +125,18 @@ void little_to_spare() {
   require(sleeps() - before > 500, "the thread no longer sleeps");
 }
 
+// A share of the CPU would measure the machine, so this looks for the call that takes it.
+void tight() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  set_timer(timer, 100us, 100us);
+  int settings = 0;
+  for (int read = 0; read < 100; ++read) {
+    beneath::after_setting = [&] { ++settings; };
+    expiries(timer);
+  }
+  require(settings < 50, "each read sets the timer");
+}
+
 void slow() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
   const Nanos first = now() + 100ms;
@@ -161,5 +173,6 @@ int main(int /*argc*/, char** argv) {
                          {"put_off_through_a_duplicate", put_off_through_a_duplicate},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
+                         {"tight", tight},
                          {"blocked_until_signalled", blocked_until_signalled}});
 }
