@@ -6,9 +6,13 @@
 
 **Cause.** Each descriptor took the other's spin for slowness, and lengthened its lead until it rang first.
 
-**Fix.** A thread notes the next ticks of up to eight cycles. A descriptor rings within the wait for another's earlier tick, and learns nothing from a ring that comes during another's wait.
-At first that also put off rings that a pool of threads answers, and counted an untrusted cycle's glance as a tick. A second tester found both by reading.
-Worse, we aimed the later ring at the earlier tick itself, and its interrupt made that tick 18 µs late every time. It now comes 50 µs before, and the earlier cycle rings that much sooner.
-One lead for both would order the rings, but a loop on `poll` that finds both ready takes them in its own order.
+**Open.** We let a thread note its cycles' next ticks, and put off a ring that would come before another's earlier tick. That brought the 46% down to under 3%, but a second tester broke each form of it, and we took it out.
 
-**Test.** `Cycle.RingsWithinTheWaitForAnEarlierTickOfTheSameLoop`, in tests/clock/cycle_test.cpp.
+| tried | what went wrong |
+|---|---|
+| Ring at the earlier tick | Its interrupt made that tick 18 µs late every time. With a pool of threads, over half were LATE |
+| Ring 50 µs before it, except in a pool, and learn nothing during another's wait | A third cycle's ring hit the first tick. Two cycles of 125 µs lost 99% of the second's ticks. A lead that had grown never shrank |
+
+Left to try: a wait that returns at once if another of the thread's cycles is due sooner. It needs a result that today's programs do not expect.
+
+**Test.** `Cycle.RingsWithinTheWaitForAnEarlierTickOfTheSameLoop`, in tests/clock/cycle_test.cpp, is expected to fail.

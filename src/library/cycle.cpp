@@ -102,8 +102,7 @@ class Cycle {
       if (sleep_in_slices(reader_, span, [&] { return ahead = look(punctuality, tick), next_sleep(); }))
         return COTIME_WAITING;
       // The tick is still to come, and a loop that waits for edges needs a new one.
-      if (timer != nullptr && turn.rung_for != 0)
-        timer->set(ahead.aim, TickTimer::For::kGlance, [] { return Nanos::zero(); });
+      if (timer != nullptr && turn.rung_for != 0) timer->set(ahead.aim, [] { return Nanos::zero(); });
       tick = {.woke = reader_.now()};
       return -EINTR;
     }
@@ -227,7 +226,7 @@ class Cycle {
 
   // For the moment that is `on` after the prospect's.
   void set_timer(TickTimer& timer, const Prospect& ahead, std::int64_t on) const {
-    timer.set(ahead.aim + on, on < 0 ? TickTimer::For::kGlance : TickTimer::For::kTick, [&] {
+    timer.set(ahead.aim + on, [&] {
       if (ahead.aim == kNone) return Nanos::zero();
       cotime_reading woke{};
       const std::int64_t now = ahead.paced ? ns(reader_.counter().now()) : read(woke).on_scale.time_ns;

@@ -12,8 +12,6 @@ namespace cotime::clock {
 
 class TickTimer {
  public:
-  enum class For : bool { kTick, kGlance };
-
   // Throws std::system_error.
   TickTimer(const Reader& reader, Nanos period) : reader_(reader), period_(period) {}
 
@@ -30,7 +28,7 @@ class TickTimer {
   // For a tick that is `time_left()` away. `aim` names it, so that a spin sets the timer only once. The time
   // is absolute, since the thread may lose its CPU at any point.
   template <class TimeLeft>
-  void set(std::int64_t aim, For purpose, TimeLeft time_left) {
+  void set(std::int64_t aim, TimeLeft time_left) {
     if (is_set_for(aim) || !hold_.try_take()) return;
     aim_.store(aim, std::memory_order_relaxed);
     for (int tries = 1;; ++tries) {
@@ -38,7 +36,7 @@ class TickTimer {
       const Nanos left = time_left();
       const Nanos timers_now = read_clock(CLOCK_BOOTTIME);
       if (reader_.counter().now() - now >= kShortestSleep && tries < kTries) continue;
-      ring_before(now + left, purpose, now, timers_now);
+      ring_before(now + left, now, timers_now);
       break;
     }
     hold_.release();
@@ -56,7 +54,7 @@ class TickTimer {
     RawTime tick;
   };
 
-  void ring_before(RawTime tick, For purpose, RawTime now, Nanos timers_now);
+  void ring_before(RawTime tick, RawTime now, Nanos timers_now);
 
   const Reader& reader_;
   Nanos period_;
@@ -64,8 +62,6 @@ class TickTimer {
   Hold hold_;
   std::atomic<std::int64_t> aim_{kNoAim};
   std::optional<Setting> setting_;
-  std::optional<pthread_t> answerer_;  // The last.
-  bool pooled_ = false;                // Several threads answer it, so no other cycle's wait holds it up.
   WakeUps answers_;
 };
 
