@@ -65,10 +65,10 @@ class CalibrationKeeper final : public Service {
     automatic_.note_disruptions(report.disruptions, Steady::now());
     const bool due = !saving_ && reconciler_.heard_both() && measured_here(report) &&
                      Steady::now() >= arrived_ + boot_of_all_ &&
-                     automatic_.due(report, stored_calibration(), Steady::now());
+                     automatic_.due(report, stored_calibration(), Steady::now(), steering_);
     if (automatic_.has_turn(due, port_, Steady::now())) {
       try {
-        draft(report.sync.to_store());
+        draft(steering_.taken_out_of(report.sync.to_store()));
       } catch (const std::runtime_error& error) {
         spdlog::error("calibration: not saved: {}", error.what());
       }
@@ -156,6 +156,7 @@ class CalibrationKeeper final : public Service {
       port_ = host->port;
       boot_of_all_ = rounds::boot_of_all(*host);
       steering_limit_ppm_ = host->steering_limit_ppm;
+      steering_ = HostSteering{*host};
       host_shortfalls_ = host->shortfalls;
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
     }
@@ -173,7 +174,7 @@ class CalibrationKeeper final : public Service {
     }
     if (const auto guess = reconciler_.starting_guess();
         guess && !is_own(*guess) && guess->version > adopted_version_) {
-      context_.adopt(guess->calibration);
+      context_.adopt(steering_.put_into(guess->calibration));
       adopted_version_ = guess->version;
       spdlog::info("calibration: starting from version {}", adopted_version_);
     }
@@ -198,7 +199,7 @@ class CalibrationKeeper final : public Service {
   }
 
   [[nodiscard]] bool is_measured(const records::GuestReport& report) const {
-    return measured_here(report) && has_evidence(report, steering_limit_ppm_);
+    return measured_here(report) && has_evidence(report, steering_limit_ppm_) && steering_.is_measured();
   }
 
   [[nodiscard]] bool silent_since(Steady::time_point since) const {
@@ -262,7 +263,7 @@ class CalibrationKeeper final : public Service {
       // Just after an outage, a second of evidence may be two rounds, of which one was stalled.
       return frequency_is_proved(report) || Steady::now() > lacked + kMoreRounds;
     });
-    if (is_measured(report)) return report.sync.to_store();
+    if (is_measured(report)) return steering_.taken_out_of(report.sync.to_store());
     require_both_read("its copy may be newer");
     if (const auto stored = stored_calibration()) return *stored;
     throw std::runtime_error("nothing has been learned yet");
@@ -341,6 +342,7 @@ class CalibrationKeeper final : public Service {
   std::uint64_t port_ = 0;
   Nanos boot_of_all_{};
   double steering_limit_ppm_ = 0;
+  HostSteering steering_;
   Steady::time_point arrived_;
   std::uint64_t host_serial_ = 0;
   std::uint64_t host_shortfalls_ = 0;

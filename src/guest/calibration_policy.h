@@ -16,8 +16,9 @@
 
 namespace cotime::guest {
 
+constexpr double kProvedPpb = 2000;
+
 [[nodiscard]] inline bool frequency_is_proved(const records::GuestReport& report) {
-  constexpr double kProvedPpb = 2000;
   // A narrow envelope gives such a bound with no exchange at all, and may be wrong. So the exchanges must
   // span enough time to have shown that.
   const auto drift = report.sync.evidence_span * (kProvedPpb / 1e9);
@@ -38,18 +39,41 @@ namespace cotime::guest {
          report.since_last_sample <= std::chrono::seconds{1};
 }
 
+// A frequency is stored against the host's unsteered clock, since the reference's steering will not last.
+class HostSteering {
+ public:
+  HostSteering() = default;
+  explicit HostSteering(const records::HostInfo& host)
+      : share_(host.steering_ppm * 1e-6), doubt_ppb_(host.steering_doubt_ppm * 1000) {}
+
+  [[nodiscard]] bool is_measured() const { return doubt_ppb_ <= kProvedPpb; }
+
+  [[nodiscard]] Calibration taken_out_of(Calibration learned) const {
+    learned.frequency_ppb += (1e9 + learned.frequency_ppb) * share_;
+    return learned;
+  }
+  [[nodiscard]] Calibration put_into(Calibration stored) const {
+    stored.frequency_ppb -= (1e9 + stored.frequency_ppb) * share_ / (1 + share_);
+    return stored;
+  }
+
+ private:
+  double share_ = 0;
+  double doubt_ppb_ = 0;
+};
+
 // Saving unasked: early once, then ever more rarely, and only what has changed.
 class AutomaticSaves {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
   [[nodiscard]] bool due(const records::GuestReport& report, const std::optional<Calibration>& stored,
-                         Time now) const {
+                         Time now, const HostSteering& steering = {}) const {
     if (now < not_before_ || static_cast<clock::Status>(report.status) != clock::Status::kSynced ||
-        report.sync.evidence_span < kLeastEvidence) {
+        report.sync.evidence_span < kLeastEvidence || !steering.is_measured()) {
       return false;
     }
-    const Calibration present = report.sync.to_store();
+    const Calibration present = steering.taken_out_of(report.sync.to_store());
     return !stored || std::abs(present.frequency_ppb - stored->frequency_ppb) >= kChangePpb ||
            std::abs(present.asymmetry_ns - stored->asymmetry_ns) >= kChangeNs;
   }

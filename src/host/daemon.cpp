@@ -61,10 +61,12 @@ void announce(const PortTable& port_table, records::HostInfo info, HostTime now,
     info.phase = rounds::phase_of(member.port);
     regions::restore_header<transport::GuestRegion>(member.region().header);
     member.region().reserved.store(0, std::memory_order_relaxed);
-    // Its bound was proved under the old limit, and it may have no agent to withdraw that.
+    // Its bound was proved under the old limit, and it may have no agent to withdraw that. In a trouble
+    // it has none.
     if (const auto before = member.region().host.read();
-        before && before->steering_limit_ppm < info.steering_limit_ppm)
-      member.region().host_status.raise_alarm();
+        before && before->steering_limit_ppm < info.steering_limit_ppm &&
+        info.reference == ReferenceState::kFine)
+      member.region().host_status.raise_warning();
     member.region().host.write(info);
   }
 }
@@ -131,7 +133,6 @@ void run_daemon(const Options& options) {
 
   records::HostInfo info{
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
-      .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
       .boot_id = transport::identity_of(platform::boot_id()),
       .cores_to_spin_on =
           rounds::cores_to_spin_on(platform::inherited_cores().size(), head_start.granted() > 0)};

@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 
+#include "host/reference_rate.h"
 #include "host/utc_dropouts.h"
 #include "platform/system_clock.h"
 #include "records/translation.h"
@@ -55,6 +56,11 @@ struct ReferenceEvidence {
   double steering_limit_ppm = 0;
 };
 
+struct RateEvidence {
+  std::int64_t reference = 0;  // Its code.
+  ReferenceRate rate;
+};
+
 struct SystemClockEvidence {
   records::Translation translation;
   UtcDropouts dropouts;
@@ -64,6 +70,7 @@ struct SystemClockEvidence {
 struct DaemonNotes {
   std::uint64_t key;  // Of this layout, on this boot.
   Note<ReferenceEvidence> reference;
+  Note<RateEvidence> rate;
   Note<SystemClockEvidence> system_clock;
   Note<records::SourceProgram> time_daemon;
 };

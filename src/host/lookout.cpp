@@ -33,6 +33,18 @@ ReferenceState trouble_in(const platform::MachineNews& news, bool new_timescale)
   return new_timescale ? ReferenceState::kStepped : ReferenceState::kFine;
 }
 
+ReferenceRate::Sighting sighting_of(const Reference& reference) {
+  std::array<ReferenceRate::Sighting, 4> tries;
+  for (auto& each : tries)
+    each = {read_clock(CLOCK_MONOTONIC_RAW), reference.now(), read_clock(CLOCK_MONOTONIC_RAW)};
+  return std::ranges::min(tries, {}, [](const auto& each) { return each.after - each.before; });
+}
+
+ReferenceRate first_rate(const Reference& reference) {
+  const auto noted = reference.news().notes->rate.read();
+  return noted && noted->reference == reference.code() ? noted->rate : ReferenceRate{sighting_of(reference)};
+}
+
 }  // namespace
 
 Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t host_id)
@@ -40,6 +52,8 @@ Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t hos
       reference_(reference),
       machine_(suspend_notice_, platform::MachineWatch::Cpus::kWatched),
       timescale_(options, reference, host_id),
+      declared_ppm_(options.steering_limit_ppm),
+      rate_(first_rate(reference)),
       counter_(options),
       accountant_(reference.steered(), reference.settable()) {}
 
@@ -66,6 +80,7 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool fo
     ++told.troubles;
   }
   told.timescale = info.timescale = timescale_.id();
+  if (reference_.steered()) measure_steering(info);
   info.read_time = reference_.read_time();
   info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
   const bool counters_moved =
@@ -87,6 +102,15 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool fo
     if (news.cpu_started) transport::raise_marker(host_status);
   }
   if (news.cpu_started) spdlog::warn("a CPU came online, which can move the TSCs of VMs; they are marked");
+}
+
+void Lookout::measure_steering(records::HostInfo& info) {
+  const bool troubled = info.reference != ReferenceState::kFine || trouble_ != ReferenceState::kFine;
+  rate_.note(sighting_of(reference_), declared_ppm_, troubled);
+  reference_.news().notes->rate.write({reference_.code(), rate_});
+  info.steering_limit_ppm = rate_.limit_ppm(declared_ppm_);
+  info.steering_ppm = rate_.present().ppm;
+  info.steering_doubt_ppm = rate_.present().doubt_ppm;
 }
 
 void Lookout::welcome(std::span<const Member> newcomers) {

@@ -34,11 +34,14 @@ class Lookout {
 
  private:
   void tell(const Member& member) const;
+  void measure_steering(records::HostInfo& info);
 
   std::filesystem::path suspend_notice_;
   Reference& reference_;
   platform::MachineWatch machine_;
   TimescaleKeeper timescale_;
+  double declared_ppm_;
+  ReferenceRate rate_;  // The counter takes some ms to start, over which the first rate is measured.
   HostCounter counter_;
   Accountant accountant_;
   records::ReferenceState trouble_ = records::ReferenceState::kFine;

@@ -1,6 +1,7 @@
 #include "host/reference_watch.h"
 
 #include <cmath>
+#include <utility>
 
 #include "platform/counter_file.h"
 
@@ -13,12 +14,10 @@ using records::ReferenceState;
 constexpr double kStepNs = 100'000;
 
 // A steady correction of any likely size is no trouble; it is changes that guests must allow for.
-// The kernel's clocks come from the counter itself, so only steering moves them. Guests have no envelope to
-// spare for that, since their own oscillators may use it all.
+// A steered reference has its limit and no envelope, since a guest's own oscillator may use all of that.
 sync::Envelope envelope_of(const Reference& reference) {
   constexpr double kMostPpm = 10'000;
-  return reference.steered() && !reference.is_device() ? sync::Envelope{kMostPpm, 0, 0}
-                                                       : sync::Envelope{kMostPpm};
+  return reference.steered() ? sync::Envelope{kMostPpm, 0, 0} : sync::Envelope{kMostPpm};
 }
 
 std::optional<platform::Mapping> counter_file_of(const Options& options) {
@@ -68,24 +67,23 @@ ReferenceWatch::ReferenceWatch(const Options& options, const Reference& referenc
       steering_limit_ppm_(reference.steered() ? options.steering_limit_ppm : 0),
       evidence_(first_evidence(reference)),
       counter_(options, evidence_.tick_scale) {
+  // The bounds that guests have through the outage were proved under the last daemon's limit.
+  if (evidence_.timescale != 0)
+    raised_ppm_ = std::max(steering_limit_ppm_ - evidence_.steering_limit_ppm, 0.0);
   proof_.restart(envelope_of(reference_), steering_limit_ppm_);
   if (evidence_.timescale == 0) return;
-  const double raised = 2 * std::max(steering_limit_ppm_ - evidence_.steering_limit_ppm, 0.0) * sync::kPpm;
-  evidence_.proved.frequency.low -= raised;
-  evidence_.proved.frequency.high += raised;
   proof_.inherit(evidence_.proved.at, evidence_.proved.offset, evidence_.proved.frequency);
   last_check_ = evidence_.proved.at;
   origin_ = evidence_.origin;
-  served_rates_ = evidence_.proved.frequency;
 }
 
-// A fast slew is steady too, but it must end, and would then make every bound false once more.
-bool ReferenceWatch::settled() const {
-  constexpr Nanos kLastingRate = std::chrono::seconds{10};
-  constexpr double kMostCorrection = 500 * sync::kPpm;  // That the kernel makes to a frequency.
-  const bool is_back = std::abs(proof_.latest().frequency.middle()) <=
-                       std::max(kMostCorrection, served_rates_.farthest_from(0));
-  return last_check_ > last_trouble_ + (is_back ? kHoldDown : kLastingRate);
+bool ReferenceWatch::settled() const { return last_check_ > last_trouble_ + kHoldDown; }
+
+void ReferenceWatch::take_up_raised_limit() {
+  const double raised = 2 * std::exchange(raised_ppm_, 0) * sync::kPpm;
+  if (raised == 0) return;
+  const sync::Proved proved = proof_.latest();
+  proof_.inherit(proved.at, proved.offset, {proved.frequency.low - raised, proved.frequency.high + raised});
 }
 
 ReferenceStanding::Word ReferenceWatch::check() {
@@ -101,17 +99,18 @@ ReferenceStanding::Word ReferenceWatch::check() {
     proof_.restart(envelope_of(reference_), steering_limit_ppm_);
     last_check_ = RawTime::min();
     last_trouble_ = after;
-    looks_needed_ = looks + 2;  // One may have begun before the trouble.
+    // One may have begun before the trouble, and a steered reference's new rate is measured between two.
+    looks_needed_ = looks + (reference_.steered() ? 3 : 2);
   };
   if (word.troubles != troubles_seen_) begin_again();
   const ReferenceState found =
       troubles > standing_.news_seen_ ? news.last_trouble.load() : judge(before, reference, after);
   last_check_ = after;
   if (found == ReferenceState::kFine) {
+    take_up_raised_limit();
     const bool over = !word.fine() && word.alarm_owed == 0 && settled() && looks >= looks_needed_;
     if (over) standing_.word_.compare_exchange_strong(word, {.troubles = word.troubles});
     if (reference_.steered() && word.fine() && settled()) {
-      served_rates_ = proof_.latest().frequency;
       news.notes->reference.write({reference_.timescale(), reference, evidence_.tick_scale, origin_,
                                    proof_.latest(), steering_limit_ppm_});
     }

@@ -78,11 +78,12 @@ class ReferenceWatch {
   [[nodiscard]] ReferenceStanding::Word check();
 
   // False for a hold-down after this watch learned of a trouble. Its proof began again then, and vouches for
-  // nothing before. A steered reference must also have left a fast slew, or have kept its rate for long.
+  // nothing before.
   [[nodiscard]] bool settled() const;
 
  private:
   [[nodiscard]] records::ReferenceState judge(RawTime before, HostTime reference, RawTime after);
+  void take_up_raised_limit();
 
   const Reference& reference_;
   platform::FaultPoints& faults_;
@@ -91,7 +92,7 @@ class ReferenceWatch {
   ReferenceEvidence evidence_;
   HostCounter counter_;
   sync::Proof proof_;
-  sync::Interval served_rates_{-1, 1};  // What the limit allowed when the reference was last served.
+  double raised_ppm_ = 0;  // Above the last daemon's limit, until the first check has passed.
   RawTime last_check_ = RawTime::min();
   std::uint32_t troubles_seen_ = 0;
   std::uint64_t looks_needed_ = 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 
@@ -27,7 +28,7 @@ struct HostInfo {
   std::uint64_t timescale = 0;  // The epoch: drawn at random when the reference's times stop comparing.
   std::uint64_t guest_id = 0;   // From the region's name; the clock identity in the guest's requests.
   std::uint64_t port = 0;
-  double steering_limit_ppm = 0;                     // Of the reference, so 0 for `raw`.
+  double steering_limit_ppm = 0;                     // Of the reference: see ReferenceRate. 0 for `raw`.
   ReferenceState reference = ReferenceState::kFine;  // The daemon answers only while it is fine.
   Nanos phase{};              // The guest's rounds start this long after multiples of their period.
   Nanos least_period{};       // No guest's rounds may be closer than this.
@@ -37,8 +38,14 @@ struct HostInfo {
   Account account{};
   std::uint64_t cores_to_spin_on = 0;  // For all the guests together. 0 means one.
   Nanos read_time{};                   // Of a reference that is a device.
-  std::array<std::uint64_t, 5> spare{};
+  double steering_ppm = 0;             // By how much the reference is faster than the host's unsteered clock,
+  double steering_doubt_ppm = 0;       // give or take this.
+  std::array<std::uint64_t, 3> spare{};
   std::uint64_t shortfalls = 0;  // The daemon's shortfall_bits().
+
+  [[nodiscard]] double most_steered_ppm() const {
+    return std::abs(steering_ppm) + steering_doubt_ppm + 2 * steering_limit_ppm;
+  }
 };
 static_assert(sizeof(HostInfo) == 248);
 

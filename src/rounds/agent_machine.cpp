@@ -31,7 +31,9 @@ Action AgentMachine::on(const Woke& event) {
   announced_ = event.host.timescale != 0;
   if (!announced_) return Check{};
 
-  synchronizer_.follow({.id = event.host.timescale, .steering_limit_ppm = event.host.steering_limit_ppm});
+  synchronizer_.follow({.id = event.host.timescale,
+                        .steering_limit_ppm = event.host.steering_limit_ppm,
+                        .steered_ppm = event.host.most_steered_ppm()});
   synchronizer_.assure(event.assurances);
   phase_ = event.host.phase;
   least_period_ = std::min(event.host.least_period, kRest);

@@ -72,8 +72,8 @@ bool Assumptions::has_floors() const {
   return std::ranges::any_of(kPaths, [&](Path path) { return floors(path) != Floors{}; });
 }
 
-void Assumptions::frequency_is_within(const Interval& frequency) {
-  const double least_ppm = std::abs(reciprocal_error(frequency.clamp(0))) / kPpm;
+void Assumptions::frequency_is_within(const Interval& frequency, double steered_ppm) {
+  const double least_ppm = std::abs(reciprocal_error(frequency.clamp(0))) / kPpm - steered_ppm;
   // The doctor advises this value, and the setting goes no higher than the limit for an unmeasured counter.
   if (least_ppm > std::max(declared_.max_ppm, widened_max_ppm_))
     widened_max_ppm_ = std::clamp(kUnmeasuredPpm, least_ppm, 2 * least_ppm);

@@ -50,7 +50,8 @@ class Assumptions {
   [[nodiscard]] bool has_floors() const;
   [[nodiscard]] bool line_refuted() const { return line_refuted_; }
 
-  void frequency_is_within(const Interval& frequency);
+  // Up to `steered_ppm` of it is the reference's doing.
+  void frequency_is_within(const Interval& frequency, double steered_ppm);
 
   // An exchange was quicker than the floors allow. False if none is declared.
   bool drop_floors();

@@ -125,7 +125,7 @@ void Evidence::narrow_round(const Bracket& bracket) {
                   : alone;
 }
 
-void Evidence::end_round(double asymmetry) {
+void Evidence::end_round(double asymmetry, double steered_ppm) {
   if (empty()) return;
   const Proved before = own_.latest();
   const std::optional<Proof::PastSample> limits = own_.open_round();
@@ -136,7 +136,7 @@ void Evidence::end_round(double asymmetry) {
   if (on_line() && !line_.end_round()) return contradict();
   if (shared() && !on_line()) line_.inherit(before.at, before.offset, own_.latest().frequency, limits);
   last_round_ = before.at;
-  assumptions_.frequency_is_within(own_.latest().frequency);
+  assumptions_.frequency_is_within(own_.latest().frequency, steered_ppm);
   // The asymmetry may be wrong by all of itself, as much as if the round had been slower by twice that.
   if (round_) fit_.add(round_at_, round_->middle() + asymmetry, round_->width() + 2 * std::abs(asymmetry));
   round_.reset();

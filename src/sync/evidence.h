@@ -44,7 +44,7 @@ class Evidence {
 
   // After a contradiction, these two count it and start afresh. `asymmetry` is the estimate of the path's.
   Reception add(const ptp::Sample& sample);
-  void end_round(double asymmetry);
+  void end_round(double asymmetry, double steered_ppm = 0);
 
   // A model is about to start at this time.
   void check_order(RawTime time);

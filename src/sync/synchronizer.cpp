@@ -147,7 +147,8 @@ std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
 
 ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   evidence_.check_order(from);
-  if (excess_) evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns));
+  if (excess_)
+    evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns), timescale_.steered_ppm);
   heed_contradictions();
   if (excess_) {
     estimator_.end_round(evidence_.latest(), policy_.period(), evidence_.fit());

@@ -26,6 +26,7 @@ namespace cotime::sync {
 struct Timescale {
   std::uint64_t id = 0;
   double steering_limit_ppm = 0;  // How far its rate may be from an unsteered one. Widens the envelope.
+  double steered_ppm = 0;  // The most by which it has lately been steered, which is not the counter's fault.
 };
 
 // What the host or the operator vouches for.

@@ -5,7 +5,6 @@ import os
 import struct
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import PREFIX, wait_for
 
 STEP_IN_AN_EXCHANGE, STANDS = 8, 16  # See steppable_tai.cpp.
@@ -49,7 +48,6 @@ def test_a_lone_polling_responder_finds_that_the_reference_stands_still(plant, s
              10, "alarm")
 
 
-@known_bug("raised-limit-convicts-right-readings")
 def test_a_restart_with_a_higher_limit_calls_no_reading_wrong(plant):
     steered = ("off", "--reference", "monotonic", "--steering-limit-ppm")
     plant.start_daemon(*steered, 0.1)
@@ -59,6 +57,4 @@ def test_a_restart_with_a_higher_limit_calls_no_reading_wrong(plant):
     plant.start_daemon(*steered, 1)
     wait_for(lambda: plant.in_guest("press", "now")["disruptions"] != before, 10, "disruption")
     wait_for(lambda: plant.in_guest("press", "now")["status"] == "SYNCED", 20, "SYNCED")
-    status = plant.in_guest("press", "status")
-    with the_bug():
-        assert not status["wrong_stretches"]
+    assert not plant.in_guest("press", "status")["wrong_stretches"]

@@ -18,6 +18,8 @@
 #include <ctime>
 #include <fstream>
 #include <optional>
+#include <sstream>
+#include <utility>
 
 namespace {
 
@@ -42,7 +44,7 @@ struct Upsets {
   // The rest are times of the raw clock, or 0 for never.
   std::atomic<std::int64_t> ramp_from;   // The system clock's rate then rises by 0.09 ppm a second.
   std::atomic<std::int64_t> slew_from;   // CLOCK_MONOTONIC and CLOCK_BOOTTIME then gain 2 s in 4.
-  std::atomic<std::int64_t> haste_from;  // The system clock then gains 12 ms in 4 s.
+  std::atomic<std::int64_t> haste_from;  // The system clock then gains $OTHER_HASTE: "PPM SECONDS".
 };
 
 const Upsets* map_upsets() {
@@ -62,7 +64,14 @@ std::int64_t upset_of(clockid_t clock, std::int64_t raw) {
     return std::min(since(kUpsets->slew_from) / 2, 2 * kSecond);
   if (clock != CLOCK_REALTIME && clock != CLOCK_TAI) return 0;
   const double seconds = static_cast<double>(since(kUpsets->ramp_from)) / kSecond;
-  return kUpsets->step_ns + std::min(since(kUpsets->haste_from), 4 * kSecond) * 3 / 1000 +
+  static const auto haste = [] {
+    std::pair<std::int64_t, std::int64_t> given{3000, 4};
+    if (const char* const text = std::getenv("OTHER_HASTE"))
+      std::istringstream{text} >> given.first >> given.second;
+    return given;
+  }();
+  return kUpsets->step_ns +
+         std::min(since(kUpsets->haste_from), haste.second * kSecond) * haste.first / 1'000'000 +
          static_cast<std::int64_t>(45 * seconds * seconds);
 }
 

@@ -4,7 +4,6 @@ import os
 import subprocess
 import time
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, wait_for
 from test_restarts import HASTE_FROM, RAMP_FROM, SLEW_FROM, STEP, Host, raw_ns
 
@@ -17,14 +16,10 @@ def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
     wait_for(lambda: host.metric("reference_alarms_total"), 6, "the alarm")
 
 
-@known_bug("slow-oversteering-raises-no-alarm")
 def test_so_does_a_ptp_device(plant):
     host = Host(plant, "/dev/null", limit_ppm=0.05)
     host.upsets[RAMP_FROM] = raw_ns()
-    time.sleep(10)
-    alarms = host.metric("reference_alarms_total")
-    with the_bug():
-        assert alarms
+    wait_for(lambda: host.metric("reference_alarms_total"), 10, "the alarm")
 
 
 def test_a_reference_is_not_served_in_the_middle_of_a_slew_that_breaks_its_limit(plant):

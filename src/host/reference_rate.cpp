@@ -1,0 +1,55 @@
+#include "host/reference_rate.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "host/reference.h"
+
+namespace cotime::host {
+namespace {
+
+// Half of the change for which a guest saves its frequency again.
+constexpr double kWellMeasuredPpm = 0.05;
+// A rate that has lasted less may be one of the slews with which a time daemon starts.
+constexpr Nanos kLastingRate = std::chrono::minutes{1};
+
+ReferenceRate::Measured rate_between(const ReferenceRate::Sighting& from, const ReferenceRate::Sighting& to) {
+  const double least = real(to.before - from.after) - 2 * kResolutionNs;
+  const double most = real(to.after - from.before) + 2 * kResolutionNs;
+  const double advance = real(to.reference - from.reference);
+  if (least <= 0) return {};
+  const double low = advance / most - 1;
+  const double high = advance / least - 1;
+  if (low < -kKernelSteering || high > kKernelSteering) return {};  // It stepped, or could not be read.
+  return {(high + low) / 2 * 1e6, (high - low) / 2 * 1e6};
+}
+
+}  // namespace
+
+void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool troubled) {
+  const Nanos now = sighting.after;
+  present_ = rate_between(base_, sighting);
+  const double apart = std::abs(present_.ppm - usual_.ppm);
+  const double doubt = present_.doubt_ppm + usual_.doubt_ppm;
+  const bool departs = apart - doubt > 2 * declared_ppm;
+  const Nanos kept = left_ - usual_since_;
+  if (troubled) {
+    base_ = next_base_ = sighting;
+    present_since_ = now;
+    const bool began_in_a_slew = kept < kLastingRate && std::abs(present_.ppm) < std::abs(usual_.ppm);
+    departure_ppm_ = departs && !began_in_a_slew ? apart + doubt : 0;
+    return;
+  }
+  if (rate_between(next_base_, sighting).doubt_ppm < kWellMeasuredPpm)
+    base_ = std::exchange(next_base_, sighting);
+  if (departure_ppm_ != 0 && now - present_since_ < std::max(kept, kLastingRate)) return;
+  // With no trouble since the usual rate was served, a departure is one that the watch has yet to report.
+  if (departs && present_since_ < left_) return;
+  if (departs) usual_since_ = present_since_;
+  departure_ppm_ = 0;
+  usual_ = present_;
+  left_ = now;
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,53 @@
+// Measures a steered reference against the host's unsteered clock, and says what steering guests must allow
+// for. No I/O and no clock.
+//
+// A reference that breaks its limit and takes up another rate may have been corrected for good. Or it is
+// being slewed, and will go back without notice. Nothing tells which, so guests allow for both rates until
+// the new one has outlasted the old. See journal/bugs/slew-is-served-and-saved.md.
+#pragma once
+
+#include <cstdint>
+
+#include "base/kernel_clocks.h"
+#include "base/time.h"
+
+namespace cotime::host {
+
+class ReferenceRate {
+ public:
+  // The reference, between two readings of CLOCK_MONOTONIC_RAW.
+  struct Sighting {
+    Nanos before{};
+    HostTime reference{};
+    Nanos after{};
+  };
+
+  struct Measured {
+    double ppm = 0;
+    double doubt_ppm = kKernelSteering * 1e6;
+  };
+
+  ReferenceRate() = default;
+  explicit ReferenceRate(const Sighting& first)
+      : base_(first), next_base_(first), usual_since_(first.after), left_(first.after) {}
+
+  // While the reference is `troubled`, each rate is measured from the sighting before.
+  void note(const Sighting& sighting, double declared_ppm, bool troubled);
+
+  [[nodiscard]] const Measured& present() const { return present_; }
+
+  // It changes only in a trouble, and once when the present rate has become the usual one.
+  [[nodiscard]] double limit_ppm(double declared_ppm) const { return declared_ppm + departure_ppm_ / 2; }
+
+ private:
+  Sighting base_;
+  Sighting next_base_;
+  Measured present_;
+  Measured usual_;
+  double departure_ppm_ = 0;  // From the usual rate. 0 if the limit explains it.
+  Nanos usual_since_{};
+  Nanos left_{};  // When the usual rate was last served.
+  Nanos present_since_{};
+};
+
+}  // namespace cotime::host

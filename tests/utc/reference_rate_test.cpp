@@ -1,0 +1,78 @@
+#include "host/reference_rate.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace cotime::host {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SteeredRate : public testing::Test {
+ protected:
+  static constexpr double kDeclaredPpm = 1;
+
+  void run(double ppm, Nanos span, bool troubled = false) {
+    for (const Nanos end = raw_ + span; raw_ < end;) {
+      raw_ += 50ms;
+      gained_ += 50 * ppm;
+      rate_.note(sighting(), kDeclaredPpm, troubled);
+    }
+  }
+
+  // The main thread may look once before the watch has reported it.
+  void break_to(double ppm, Nanos span) {
+    run(ppm, 50ms);
+    run(ppm, 200ms, true);
+    run(ppm, span);
+  }
+
+  [[nodiscard]] double limit() const { return rate_.limit_ppm(kDeclaredPpm); }
+  [[nodiscard]] ReferenceRate::Sighting sighting() const {
+    return {raw_ - 20ns, HostTime{raw_ + Nanos{std::llround(gained_)}}, raw_ + 20ns};
+  }
+
+  Nanos raw_ = 100s;
+  double gained_ = 0;
+  ReferenceRate rate_{sighting()};
+};
+
+TEST_F(SteeredRate, GuestsAllowForBothRatesUntilTheSlewEnds) {
+  run(-30, 1h);
+  EXPECT_NEAR(rate_.present().ppm, -30, 0.05);
+  break_to(-10, 59min);
+  EXPECT_NEAR(rate_.present().ppm, -10, 0.05);
+  EXPECT_GE(limit(), 11);
+  EXPECT_LE(limit(), 12);
+  break_to(-30, 0s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+}
+
+TEST_F(SteeredRate, ARateThatOutlastsTheUsualOneTakesItsPlace) {
+  run(0, 2s);
+  break_to(30, 59s);
+  EXPECT_GE(limit(), 16);
+  run(30, 2s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+  break_to(0, 1s);
+  EXPECT_GE(limit(), 16);
+}
+
+TEST_F(SteeredRate, TheEndOfASlewInWhichItStartedWidensNothing) {
+  run(500, 3s);
+  break_to(20, 1s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+  break_to(500, 1s);
+  EXPECT_GE(limit(), 241);
+}
+
+TEST_F(SteeredRate, NorDoesAStepOrASlowDrift) {
+  for (int tenths = 0; tenths < 100; ++tenths) run(tenths / 10.0, 2s);
+  gained_ += 300'000;
+  break_to(10, 1s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+}
+
+}  // namespace
+}  // namespace cotime::host
