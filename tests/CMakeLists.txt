@@ -39,7 +39,8 @@ function(cotime_check name label)
   endif()
   add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/support/on-cores ${given_PROCESSORS} ${given_COMMAND})
   set_tests_properties(${name} PROPERTIES LABELS "${label}" PROCESSORS ${given_PROCESSORS} TIMEOUT 3600
-    DEPENDS "${after}" ENVIRONMENT_MODIFICATION "RC_PARAMS=string_prepend:seed=1 " ${given_PROPERTIES})
+    DEPENDS "${after}" ENVIRONMENT_MODIFICATION "RC_PARAMS=string_prepend:seed=1 ;COTIME_TIME_SOURCE=set:off"
+    ${given_PROPERTIES})
 endfunction()
 
 # cotime_test(name [dependencies...] [OPTIMISED] [FILTER pattern]) makes one GoogleTest program from this folder's

@@ -105,6 +105,9 @@ class SourceAsker {
   // A program that has once been there is missed when it goes. ptp4l comes first.
   TimeSource ask() {
     if (::access(addresses_.ptp4l.c_str(), F_OK) == 0) program_ = SourceProgram::kPtp4l;
+    // Outside its unit, the daemon tries chronyd's port only on a machine where that has run.
+    if (program_ == SourceProgram::kNone && addresses_.deputy.empty() && ::access("/run/chrony", F_OK) != 0)
+      return {};
     TimeSource source = program_ == SourceProgram::kPtp4l ? from_ptp4l() : from_chronyd(ChronySources::kAny);
     if (program_ == SourceProgram::kNone) {
       if (source.state != SourceState::kFollowing && source.state != SourceState::kLost) return {};
@@ -181,11 +184,12 @@ class SourceAsker {
 
 }  // namespace
 
-SourceAddresses SourceAddresses::of(const std::string& setting) {
+SourceAddresses SourceAddresses::of(const std::string& given) {
   const char* const deputy = std::getenv("COTIME_SOURCE_DEPUTY");
   const SourceAddresses usual{"/run/ptp4l", kChronydPort, deputy == nullptr ? "" : deputy};
-  // Only the packaged service looks for the machine's own, so a trial or a simulation leaves them alone.
-  if (setting == "auto") return usual.deputy.empty() ? SourceAddresses{} : usual;
+  const char* const meant = std::getenv("COTIME_TIME_SOURCE");
+  const std::string setting = given == "auto" && meant != nullptr ? meant : given;
+  if (setting == "auto") return usual;
   if (setting == "off") return {};
   if (setting == "ptp4l") return {usual.ptp4l, 0, usual.deputy};
   if (setting == "chronyd") return {.chronyd_port = usual.chronyd_port};

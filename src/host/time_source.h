@@ -18,8 +18,8 @@ struct SourceAddresses {
   // deputy at this socket asks for it.
   std::string deputy;
 
-  // Of the setting time_source. Throws BadInput.
-  [[nodiscard]] static SourceAddresses of(const std::string& setting);
+  // Of the setting time_source, where $COTIME_TIME_SOURCE takes the place of "auto". Throws BadInput.
+  [[nodiscard]] static SourceAddresses of(const std::string& given);
 };
 
 struct SourceAnswer {

@@ -49,8 +49,8 @@ Trial::Trial(const std::vector<std::string>& daemon_flags) {
   std::string folder = "/dev/shm/cotime-qualify-XXXXXX";
   if (::mkdtemp(folder.data()) == nullptr) throw_errno("cannot create " + folder);
   folder_ = folder;
-  std::vector<std::string> flags{"--regions",      folder_ / "regions", "--state",
-                                 folder_ / "host", "--metrics",         "off"};
+  std::vector<std::string> flags{"--regions", folder_ / "regions", "--state", folder_ / "host", "--metrics",
+                                 "off",       "--time-source",     "off"};
   flags.insert(flags.end(), daemon_flags.begin(), daemon_flags.end());
   launch(daemon, flags);
   launch(agent, {"--regions", folder_ / "regions", "--name", kGuest, "--clock", clock(), "--state",

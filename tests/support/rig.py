@@ -8,6 +8,8 @@ import subprocess
 import time
 from pathlib import Path
 
+os.environ["COTIME_TIME_SOURCE"] = "off"  # No daemon of a test may ask this machine's ptp4l or chronyd.
+
 SOURCE = Path(__file__).resolve().parents[2]
 PREFIX = Path(os.environ.get("COTIME_PREFIX", SOURCE / "build")).resolve()
 WITNESS = PREFIX / "tests/witness"

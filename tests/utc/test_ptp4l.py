@@ -102,11 +102,7 @@ def test_a_ptp4l_in_another_network_namespace_is_heard(site):
     site.wait_for("lost")
 
 
-@known_bug("daemon-by-hand-asks-nobody")
 def test_a_daemon_that_is_started_by_hand_sees_that_the_grandmaster_is_lost(site):
     site.ptp4l(site.cable()[0], "-s")
     site.daemon(packaged=False)
-    wait_for(site.source, 40, "the daemon")
-    time.sleep(2)
-    with the_bug():
-        assert site.source().get("state") == "lost"
+    site.wait_for("lost")

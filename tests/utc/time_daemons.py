@@ -51,7 +51,7 @@ class Site:
     def daemon(self, packaged=True):
         deputy = {"COTIME_SOURCE_DEPUTY": "/run/cotime-source"} if packaged else {}
         return self.plant.start(*self.inside, *daemon_command(self.plant.regions, self.plant.folder / "host"),
-                                env=os.environ | deputy)
+                                env=os.environ | deputy | {"COTIME_TIME_SOURCE": "auto"})
 
     def source(self):
         with contextlib.suppress(AssertionError):  # The daemon has yet to start.

@@ -47,6 +47,7 @@ Launch HostMachine::launch_of(const std::string& name) const {
   launch.add("--state", Workspace::disk(machine));
   launch.add("--identity", "simulated-host");
   launch.add("--metrics", "off");
+  launch.add("--time-source", "off");
   launch.add("--fault-module", setting_.programs.injector);
   launch.add("--fault-argument", machine);
   if (const auto limit = setting_.scenario.steering_limit_ppm)
