@@ -1,11 +1,11 @@
-# A restart with a higher steering limit logs `found_wrong`
+# A restart with a higher steering limit logged `found_wrong`
 
-**Found by** the tester of the fixes to the exchange. **Open, and not yet attempted.**
+**Found by** the tester of the fixes to the exchange.
 
-**How it shows.** Every guest logs a wrong stretch, though no reading was wrong. 0.6.0 does so too.
+**How it showed.** Every guest logged a wrong stretch, though no reading was wrong. 0.6.0 did so too.
 
-**Cause.** The new daemon must take away the bounds that were proved under the old limit. It does that with an alarm, which also says that the reference has already broken.
+**Cause.** The new daemon must take away the bounds that were proved under the old limit. It did that with an alarm, which also says that the reference has already broken.
 
-**Left to try.** A warning in its place. The new daemon must then hold the outage itself to the old limit, since the steering may have begun in it.
+**Fix.** A warning in its place. That alone would have excused steering that began in the outage, when guests still had the old limit. So the watch takes up the higher limit only after its first check.
 
-**Test.** `test_a_restart_with_a_higher_limit_calls_no_reading_wrong` is expected to fail.
+**Test.** `test_a_restart_with_a_higher_limit_calls_no_reading_wrong` and `test_an_outage_is_held_to_the_limit_that_guests_had_in_it`.

@@ -6,6 +6,15 @@
 
 **Cause.** The daemon sees a breach only once it has moved the clock by more than the error of two looks, some tens of nanoseconds.
 
-**Why it is open.** Until then the looks also fit a clock that has kept its limit, and the time grows without end as the excess shrinks. Bounds could allow for a wider limit than is checked, so that any breach that matters shows within 20 ms. That takes about 4 ppm more, and would cut a SYNCED deadline's reach from 0.7 s to under 0.2.
+**Why it is open.** Until then the looks also fit a clock that has kept its limit, and the time grows without end as the excess shrinks.
+
+**The attempt.** experiments/slight_breach widens a deadline's bound by the largest change of rate that the looks of the last 20 ms could hide. The test then passes, but every deadline pays for it, on a host that keeps its limit:
+
+| ahead | 25 ms | 70 ms | 200 ms | 700 ms |
+|---|---|---|---|---|
+| bound with the patch, ns | 331 | 1,026 | 3,167 | 11,419 |
+
+A deadline is SYNCED for 70 ms in place of 0.7 s, and three tests of sound hosts fail. A program that gives its device SYNCED deadlines 100 ms ahead would never get one.
+It would gain little, since the same breach makes each deadline wrong that it converted in the 0.7 s before. So the patch was not adopted. No narrower rule can work: the two clocks give the same looks.
 
 **Test.** `SlightBreach.LeavesNoWrongDeadlineAfter20ms` in tests/utc/calendar_test.cpp, expected to fail.

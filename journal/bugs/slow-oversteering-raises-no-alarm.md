@@ -1,13 +1,14 @@
-# A reference that leaves its limit slowly raises no alarm
+# A reference that left its limit slowly raised no alarm
 
 **Found by** the tester of the core.
 
 **How it shows.** `tai` ramped to 22 times its limit with no alarm. A guest with no agent was then 12.9 µs off, with a bound of 10.4.
 
-**Cause.** The daemon's watch allows an oscillator's envelope on top of the limit. A guest may have spent that envelope on its own oscillator.
+**Cause.** The daemon's watch allowed an oscillator's envelope on top of the limit. A guest may have spent that envelope on its own oscillator.
 
-**What is fixed.** The kernel's clocks come from the TSC itself, so they now get no envelope. A host whose frequency correction wanders by more than its declared limit gets alarms that it had not before.
+**Fix.** No steered reference gets an envelope. We first kept it for PTP devices, thinking that the TSC's wander could not be told from their steering. But `tai` follows a server, and so wanders against the TSC just as much. The limit now means the same for both.
+Adding the watch's envelope to each guest's would have kept the bounds true too, but not the promise of an alarm.
 
-**What is open.** A PTP device has its own oscillator, so the daemon cannot tell its steering from the TSC's wander. The guests would have to add what the watch allows to their own envelopes. That was not tried.
+**Cost.** A host whose TSC wanders against its reference by over twice the declared limit gets an alarm each time. Declare a limit that covers that.
 
-**Test.** `test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm` in tests/utc/test_steered_references.py. `test_so_does_a_ptp_device` is expected to fail.
+**Test.** `test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm` and `test_so_does_a_ptp_device`, in tests/utc/test_steered_references.py.
