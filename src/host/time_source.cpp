@@ -186,7 +186,7 @@ class SourceAsker {
 
 SourceAddresses SourceAddresses::of(const std::string& given) {
   const char* const deputy = std::getenv("COTIME_SOURCE_DEPUTY");
-  const SourceAddresses usual{"/run/ptp4l", kChronydPort, deputy == nullptr ? "" : deputy};
+  SourceAddresses usual{"/run/ptp4l", kChronydPort, deputy == nullptr ? "" : deputy};
   const char* const meant = std::getenv("COTIME_TIME_SOURCE");
   const std::string setting = given == "auto" && meant != nullptr ? meant : given;
   if (setting == "auto") return usual;
