@@ -4,7 +4,13 @@
 
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace cotime::clock {
+
+// What half speed takes away within the 3 s that recovery may take. A clock that is further ahead needs
+// consent.
+constexpr Nanos kMostAhead = std::chrono::seconds{1};
 
 // A private epoch is one handle's own. Its id has these top bits, and the rest is random.
 constexpr std::uint64_t kPrivateEpochs = std::uint64_t{0xFFFF} << 48U;

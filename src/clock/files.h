@@ -82,6 +82,9 @@ struct Files {
   [[nodiscard]] const auto& translations() const {
     return in_region<transport::TranslationPage>(transport::kTranslationPageOffset);
   }
+  [[nodiscard]] const auto& host_consent() const {
+    return in_region<decltype(Page::consent)>(offsetof(transport::GuestRegion, consent));
+  }
   [[nodiscard]] auto& claim() const { return in_region<records::Claim>(records::kClaimOffset); }
 
   // The quick read spares itself a load. Where the markers are shared it finds zeros, and so gives way.

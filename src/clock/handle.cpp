@@ -258,4 +258,8 @@ void HandleState::take_over(HandleState& earlier, const Terms& first) {
   generation_ = generation;
 }
 
+void HandleState::release_if_far_ahead(const Look& first) {
+  if (mark().cover.foot() > first.verdict.reading.time + kMostAhead) begin(first);
+}
+
 }  // namespace cotime::clock

@@ -58,6 +58,9 @@ class HandleState {
   // Ends `earlier`, and goes on from its mark and its count, on files whose terms are `first`.
   void take_over(HandleState& earlier, const Terms& first);
 
+  // By a consent, before any other thread has this state.
+  void release_if_far_ahead(const Look& first);
+
   [[nodiscard]] bool has_had_a_time() const { return mark().cover.present(); }
   [[nodiscard]] bool has_read_after(std::uint64_t generation) const { return mark().generation > generation; }
 

@@ -13,6 +13,7 @@
 #include "clock/entry.h"
 #include "clock/shortcut.h"
 #include "clock/words.h"
+#include "transport/layout.h"
 
 namespace cotime::clock {
 
@@ -29,7 +30,7 @@ using BootId = std::array<char, 40>;
 struct alignas(4096) CeilingFile {
   Ceiling word;
   alignas(1024) BootId boot;                             // As in its page's header.
-  alignas(2048) std::array<std::byte, 2048> agent_area;  // No reader looks at it, but members can write it.
+  alignas(2048) std::array<std::byte, 2048> agent_area;  // Members can write it.
 };
 
 using PathText = std::array<char, 1024>;
@@ -123,11 +124,13 @@ struct Page {
   // A reader that catches these half-written finds no file of the header's, and tries again.
   PathField vmclock;
   PathField region;
+  // One that the agent could not judge, since it had lost the files of that epoch. Their handles can.
+  transport::Checksummed<transport::HostConsent> consent;
   // A generation that has been put in force, plus kEnded once the page has. The ceiling names that generation
   // or the next.
   alignas(4096) std::atomic<std::uint64_t> head;
   std::array<Slot, 2> slots;
-  alignas(4096) std::array<std::byte, 8192> agent_area;  // Readers never look at it.
+  alignas(4096) std::array<std::byte, 8192> agent_area;
 
   [[nodiscard]] const Slot& slot(std::uint64_t generation) const { return slots[generation % 2]; }
   [[nodiscard]] Slot& slot(std::uint64_t generation) { return slots[generation % 2]; }

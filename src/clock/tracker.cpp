@@ -8,6 +8,7 @@
 #include <charconv>
 #include <system_error>
 
+#include "clock/consent.h"
 #include "clock/loan.h"
 #include "clock/proc_text.h"
 
@@ -62,6 +63,17 @@ void look_as_observer(const Files& files, Look& seen) {
     return address < wanted;
   });
   return deleted;
+}
+
+// Whether the host's consent on the `next` page stood for the `lost` files. A region cannot say, since it may
+// be an old copy. An agent that has ended those files has judged their consent too.
+[[gnu::noinline]] bool had_consent(const Files& lost, const Page& next, const Terms& first) {
+  const auto given = next.consent.read();
+  if (!given || (load(lost.page.head) & Page::kEnded) != 0 || Cover{load(lost.ceiling_file.word)}.ended())
+    return false;
+  const std::optional<EpochNote> note = note_in(lost.page, lost.ceiling_file);
+  return note && note->is_named_by(*given) && (note->consent.heard != given->id || note->consent.clock) &&
+         note->epoch != first.next.model.epoch && !lost.handle.has_read_after(note->generation + 1);
 }
 
 }  // namespace
@@ -226,6 +238,7 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
   // A handle that has had a time does not go back to having none.
   if (first.ended || (!first.terms.is_set() && from.handle.has_had_a_time())) return false;
   next->handle.take_over(from.handle, first.terms);
+  if (had_consent(from, next->page, first.terms)) next->handle.release_if_far_ahead(first);
   next->notes.earlier = &from;
   next->notes.settled = settled_on(from.page);
   if (const Files* expected = &from; files_.compare_exchange_strong(expected, next.get())) {

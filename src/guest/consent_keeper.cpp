@@ -23,13 +23,8 @@ clock::Consent ConsentKeeper::begin_round(const clock::EpochNote& note, transpor
     region->consent.write({random_word(), note.boot, note.epoch});
   host_waits_ = region->consent.checksum();
   const auto given = host_waits_ != 0 ? region->consent.read() : std::nullopt;
-  if (!given || given->id == standing.heard) return standing;
-  // A clock that has never been set has claimed no boot.
-  const bool is_ours = (given->boot == note.boot || given->boot == 0) &&
-                       (given->epoch == note.epoch || (given->epoch == note.former && note.former != 0));
-  // A clock that starts afresh has no step to take, but the lost one's handles have.
-  const bool handles = standing.handles || (note.epoch == 0 && given->epoch != 0);
-  return is_ours ? clock::Consent{true, handles, given->id} : standing;
+  if (!given || given->id == standing.heard || !note.is_named_by(*given)) return standing;
+  return {true, standing.handles, given->id};
 }
 
 clock::Consent ConsentKeeper::apply(clock::Consent standing, const clock::ClockModel& current,
@@ -46,8 +41,9 @@ clock::Consent ConsentKeeper::apply(clock::Consent standing, const clock::ClockM
 }
 
 void ConsentKeeper::end_round(const clock::EpochNote& note, transport::GuestRegion* region) const {
-  if (host_waits_ == 0 || note.consent.clock || synchronizer_.has_consent() || region == nullptr ||
-      region->consent.checksum() != host_waits_)
+  // A page with no time may have no name yet, so the next agent would not find its copy of the consent.
+  if (host_waits_ == 0 || note.epoch == 0 || note.consent.clock || synchronizer_.has_consent() ||
+      region == nullptr || region->consent.checksum() != host_waits_)
     return;
   region->host_status.consented_timescale.store(0, std::memory_order_release);
   region->consent.store({});

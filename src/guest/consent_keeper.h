@@ -5,7 +5,7 @@
 // thread calls this.
 #pragma once
 
-#include "publish/consent.h"
+#include "clock/consent.h"
 #include "sync/synchronizer.h"
 #include "transport/layout.h"
 

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "base/time.h"
-#include "publish/consent.h"
+#include "clock/consent.h"
 
 namespace cotime::guest {
 

@@ -6,12 +6,11 @@
 #include <memory>
 #include <optional>
 
+#include "clock/consent.h"
 #include "clock/files.h"
-#include "publish/consent.h"
 #include "publish/disk_note.h"
 #include "publish/earlier_layout.h"
 #include "publish/lender.h"
-#include "transport/checksummed.h"
 
 namespace cotime::clock {
 
@@ -27,24 +26,6 @@ struct Sources {
   bool follows_an_agent = false;  // An earlier one has left its page or its lock.
   std::string name;               // Of a guest that is a process. Those may share a state folder.
 };
-
-// The agent's parts of the two files.
-struct AgentArea {
-  std::array<std::byte, 8064> memory;
-  transport::Checksummed<EpochNote> note;
-
-  [[nodiscard]] static AgentArea& of(Page& page) { return *reinterpret_cast<AgentArea*>(&page.agent_area); }
-};
-static_assert(sizeof(AgentArea) == sizeof(Page::agent_area));
-
-struct CeilingArea {
-  transport::Checksummed<EpochNote> note;
-
-  [[nodiscard]] static CeilingArea& of(CeilingFile& file) {
-    return *reinterpret_cast<CeilingArea*>(&file.agent_area);
-  }
-};
-static_assert(sizeof(CeilingArea) <= sizeof(CeilingFile::agent_area));
 
 // A call that throws may be made again.
 class PageOwner {

@@ -11,6 +11,11 @@ namespace {
 
 std::uint64_t epoch_of(const Entry& entry) { return entry.terms.is_set() ? entry.terms.next.model.epoch : 0; }
 
+void hand_on(const Page& from, Page& to) {
+  to.agent_area = from.agent_area;
+  to.consent = from.consent;
+}
+
 }  // namespace
 
 Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
@@ -23,9 +28,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     if (!found.has_region) found.files->notes.lost = true;
     writer_.emplace(found.files->notes.shared, faults_);
     inherited_ = writer_->current();
-    auto note = AgentArea::of(found.files->page).note.read();
-    // A death may have torn one of the two.
-    if (!note) note = CeilingArea::of(found.files->ceiling_file).note.read();
+    const auto note = note_in(found.files->page, found.files->ceiling_file);
     if (note && note->boot == boot() && note->epoch == epoch_of(writer_->entry())) adopt(*note);
   }
   if (found.files && found.has_ceiling && !writer_->lost()) {
@@ -56,7 +59,7 @@ void Publisher::replace(PageOwner::Found& found) {
   const bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
   // The page is then an older copy, which has been written back.
   const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
-  if (remains && !outdated) next->page.agent_area = found.files->page.agent_area;
+  if (remains && !outdated) hand_on(found.files->page, next->page);
   if (remains && !outdated && remains->entry.terms.is_set()) {
     if (reach && reach->time > remains->ceiling.top()) remains->ceiling = Cover::of(reach->time, 0);
     if (!found.has_region) {
@@ -111,12 +114,11 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
     if (!reach) reach = {time, bequest->epoch, bequest->timescale};
     reach->time = std::max(reach->time, time);
   }
+  if (!reach) next->page.consent.store(next->host_consent().load());
   // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
   const records::Dated& date = view.marked;
   if (had_time_ && !reach && date.timescale != 0 && date.time >= view.host.time)
     reach = {date.time, date.timescale, date.timescale};
-  // The host's consent names that epoch. Both may be of an old copy, so no clock that has a time heeds them.
-  if (ours && !reach) note_.epoch = bequest->epoch;
   if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),
                              reach->timescale);
@@ -187,7 +189,7 @@ bool Publisher::mend(const std::filesystem::path& region) {
     // A marker may have gone to another vmclock, as to another region.
     const bool claimed =
         files_->claim().page == old.claim && next->notes.header.vmclock_file == old.vmclock_file;
-    next->page.agent_area = files_->page.agent_area;
+    hand_on(files_->page, next->page);
     Remains remains = writer_->end();
     if (owner_.installed(*files_)) leave_behind(true);
     note_.token = 0;  // It may have gone with them.

@@ -76,7 +76,10 @@ template <class Region>
 void AllowList::create(const std::filesystem::path& path) {
   const auto make = [&] {
     ino_t draft = 0;
-    const bool created = create_region<Region>(path, [&](ino_t inode) { add(draft = inode); });
+    const bool created = create_region<Region>(path, [&](ino_t inode) {
+      add(draft = inode);
+      pass_on_consent(path);  // An agent that makes its own region knows which consents it has had.
+    });
     if (!created && draft != 0) replace(draft, 0);  // Another process was quicker.
     return created;
   };

@@ -24,9 +24,14 @@ std::uint64_t word_at(const platform::Descriptor& file, std::size_t offset, std:
   return ::pread(file.get(), &blank, sizeof blank, start) < 0 ? 0 : blank;
 }
 
+std::filesystem::path unused_consent_path(const std::filesystem::path& region) {
+  return region.parent_path() / ("unused-" + consent_path(region).filename().string());
+}
+
 void deliver_consent(const std::filesystem::path& region) try {
   transport::HostConsent consent;
-  const auto waiting = consent_path(region);
+  remove_entry(consent_path(region));
+  const auto waiting = unused_consent_path(region);
   if (!exists(waiting)) return;
   if (::read(open_entry(waiting, platform::Access::kRead).get(), &consent, sizeof consent) == sizeof consent)
     map_unchecked<transport::GuestRegion>(region, platform::Access::kWrite)
@@ -41,6 +46,11 @@ void deliver_consent(const std::filesystem::path& region) try {
 
 std::filesystem::path consent_path(const std::filesystem::path& region) {
   return region.parent_path() / ("consent-" + region.filename().string());
+}
+
+void pass_on_consent(const std::filesystem::path& region) {
+  std::error_code absent;
+  std::filesystem::rename(consent_path(region), unused_consent_path(region), absent);
 }
 
 bool is_guest_name(std::string_view name) {

@@ -26,8 +26,12 @@ constexpr std::string_view kGuestPrefix = "guest-";
 // Throws BadInput unless it is one.
 [[nodiscard]] std::filesystem::path guest_path(const std::filesystem::path& folder, std::string_view name);
 
-// Where a HostConsent that has had no answer waits, to be put into the next region with that path.
+// Holds a copy of a HostConsent until it has had an answer.
 [[nodiscard]] std::filesystem::path consent_path(const std::filesystem::path& region);
+
+// Lets the next region with that path have that copy. Without this call it is dropped: a VM may have answered
+// in a region that was then lost, and forgets that when it is restored.
+void pass_on_consent(const std::filesystem::path& region);
 
 // The file that the daemon locks as its owner.
 [[nodiscard]] std::filesystem::path daemon_lock_path(const std::filesystem::path& folder);

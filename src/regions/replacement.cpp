@@ -9,7 +9,7 @@ namespace {
 
 std::optional<platform::Mapping> void_if_region(const std::filesystem::path& path) try {
   change_region(open_entry(path, platform::Access::kWrite), path, [&](transport::GuestRegion& region) {
-    settle_consent(path, region);
+    if (!settle_consent(path, region)) pass_on_consent(path);
     void_region(region);
   });
   return map_unchecked<transport::GuestRegion>(path, platform::Access::kRead);

@@ -6,11 +6,9 @@
 namespace cotime::sync {
 namespace {
 
-using namespace std::chrono_literals;
 using Move = EpochChoice::Move;
 
-// What can be slewed away within the 3 s that recovery may take: at half speed, and at the fastest.
-constexpr Nanos kMostAhead = 1s;
+// What the fastest slew takes away within the 3 s that recovery may take.
 constexpr Nanos kMostBehind = std::chrono::days{30};
 
 }  // namespace
@@ -32,7 +30,7 @@ bool EpochLedger::may_have_been_on(std::uint64_t timescale) const {
          });
 }
 
-bool is_far_ahead(double ahead) { return ahead > real(kMostAhead); }
+bool is_far_ahead(double ahead) { return ahead > real(clock::kMostAhead); }
 
 EpochChoice choose_epoch(std::uint64_t epoch, std::uint64_t unused, double ahead, const Consent& consent) {
   const bool far_ahead = is_far_ahead(ahead);

@@ -139,6 +139,10 @@ class Rig {
     return region_->as<records::HostStatus>(records::kHostStatusOffset);
   }
 
+  [[nodiscard]] auto& host_consent() const {
+    return region_->as<decltype(Page::consent)>(offsetof(transport::GuestRegion, consent));
+  }
+
   [[nodiscard]] transport::TranslationPage& translations() const {
     return region_->as<transport::TranslationPage>(transport::kTranslationPageOffset);
   }

@@ -9,7 +9,6 @@
 
 #include "clock/epoch.h"
 #include "clock/rig.h"
-#include "support/known_bug.h"
 
 namespace cotime::guest {
 namespace {
@@ -139,24 +138,85 @@ TEST_F(KeptConsents, TheHostsOutlastsALossBeforeAnyAgentHasReadIt) {
   EXPECT_FALSE(note().consent.handles) << "if it proves needless, it must begin no epoch";
 }
 
-TEST_F(KeptConsents, TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead) {
-  consent_on_host();
-  rig.host_status().consented_timescale = kTimescale;
-  fs::remove(rig.page);
-  fs::remove(ceiling);
-  restart();
-  EXPECT_TRUE(begin_round().handles);
+// The page and the ceiling are lost with no agent, and the host's time is an hour behind.
+class ConsentsAndHandles : public KeptConsents {
+ protected:
+  ConsentsAndHandles() {
+    consent_on_host();
+    rig.host_consent() = region->consent;
+    rig.host_status().consented_timescale = kTimescale;
+  }
+
+  void lose_both_files() {
+    rig.writer.reset();
+    last = clock::now(handle);
+    fs::remove(rig.page);
+    fs::remove(ceiling);
+    rig.freeze(-1h);
+  }
+
+  bool handle_goes_back() {
+    restart();
+    if (note().epoch == 0) rig.set(rig.truth());
+    clock::ClockModel next = rig.writer->current();
+    const Consent standing = begin_round();
+    synchronizer->end_consent();
+    static_cast<void>(keeper->apply(standing, rig.writer->current(), next));
+    rig.publish(next);
+    rig.advance(2s);
+    clock::now(handle);
+    const cotime_reading reading = clock::now(handle);
+    EXPECT_NE(reading.epoch, last.epoch);
+    return reading.time_ns < last.time_ns;
+  }
+
+  const clock::Handle handle = rig.open();
+  cotime_reading last{};
+};
+
+TEST_F(ConsentsAndHandles, OneThatNoAgentHasReadReleasesThem) {
+  lose_both_files();
+  EXPECT_TRUE(handle_goes_back());
+  lose_both_files();
+  EXPECT_FALSE(handle_goes_back()) << "but only once";
 }
 
-TEST_F(KeptConsents, SoItDoesIfAMarkerCameWhileTheDaemonWasDown) {
-  consent_on_host();
-  rig.host_status().consented_timescale = kTimescale;
+TEST_F(ConsentsAndHandles, SoItDoesIfAMarkerCameWhileTheDaemonWasDown) {
+  lose_both_files();
   rig.mark();
-  fs::remove(rig.page);
-  fs::remove(ceiling);
+  EXPECT_TRUE(handle_goes_back());
+}
+
+TEST_F(ConsentsAndHandles, OrIfItComesWithANewRegion) {
+  lose_both_files();
+  rig.replace_region();
+  rig.host_consent() = region->consent;
+  EXPECT_TRUE(handle_goes_back());
+}
+
+TEST_F(ConsentsAndHandles, AnAgentThatNeverHadATimeLeavesItStanding) {
+  lose_both_files();
   restart();
-  ASSERT_NE(note().epoch, 0U) << "the clock starts from the marker's date";
-  known_bug("hosts-consent-leaves-handles-standing", begin_round().handles);
+  static_cast<void>(stands());
+  EXPECT_FALSE(host_is_answered());
+}
+
+TEST_F(ConsentsAndHandles, OneThatWasUsedDoesNotThoughAnOldCopyOfTheRegionHasIt) {
+  const std::string old_region = contents(rig.sources.region);
+  ASSERT_TRUE(stands());
+  take_effect();
+  lose_both_files();
+  std::fstream(rig.sources.region) << old_region;
+  EXPECT_FALSE(handle_goes_back());
+}
+
+TEST_F(ConsentsAndHandles, NorDoesOneThatWasNeedless) {
+  const std::string old_region = contents(rig.sources.region);
+  ASSERT_TRUE(stands());
+  ASSERT_TRUE(rig.writer->permit({.heard = note().consent.heard}));
+  lose_both_files();
+  std::fstream(rig.sources.region) << old_region;
+  EXPECT_FALSE(handle_goes_back());
 }
 
 TEST_F(KeptConsents, TheHostsIsAnsweredOnlyWhenItEnds) {

@@ -260,7 +260,7 @@ TEST_F(Hook, AnAnsweredConsentEndsThoughItsRegionIsDeletedWithNoDaemon) {
   regions.write("consent-guest-press", {reinterpret_cast<const char*>(&kConsent), sizeof kConsent});
   fs::remove(regions / "guest-press");
   run("release", attached());
-  known_bug("used-consent-reaches-the-next-launch", !launch(attached()).as<GuestRegion>().consent.read());
+  EXPECT_FALSE(launch(attached()).as<GuestRegion>().consent.read());
 }
 
 TEST_F(Hook, VmsWhoseNamesAndUuidsLookAlikeKeepTheirOwnRegions) {

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "clock/page.h"
+
 namespace cotime::clock {
 
 struct Consent {
@@ -28,7 +30,37 @@ struct EpochNote {
   std::uint64_t token = 0;         // Names the file without which that consent is void.
   std::uint64_t ceiling_file = 0;  // Tells that file from a copy.
 
+  // A clock that has never been set has claimed no boot.
+  [[nodiscard]] bool is_named_by(const transport::HostConsent& given) const {
+    return (given.boot == boot || given.boot == 0) &&
+           (given.epoch == epoch || (given.epoch == former && former != 0));
+  }
+
   friend bool operator==(const EpochNote&, const EpochNote&) = default;
 };
+
+// The agent's parts of the two files.
+struct AgentArea {
+  std::array<std::byte, 8064> memory;
+  transport::Checksummed<EpochNote> note;
+
+  [[nodiscard]] static AgentArea& of(Page& page) { return *reinterpret_cast<AgentArea*>(&page.agent_area); }
+};
+static_assert(sizeof(AgentArea) == sizeof(Page::agent_area));
+
+struct CeilingArea {
+  transport::Checksummed<EpochNote> note;
+
+  [[nodiscard]] static CeilingArea& of(CeilingFile& file) {
+    return *reinterpret_cast<CeilingArea*>(&file.agent_area);
+  }
+};
+static_assert(sizeof(CeilingArea) <= sizeof(CeilingFile::agent_area));
+
+// A death may have torn one of the two.
+[[nodiscard]] inline std::optional<EpochNote> note_in(const Page& page, const CeilingFile& ceiling) {
+  const auto note = reinterpret_cast<const AgentArea*>(&page.agent_area)->note.read();
+  return note ? note : reinterpret_cast<const CeilingArea*>(&ceiling.agent_area)->note.read();
+}
 
 }  // namespace cotime::clock
