@@ -88,8 +88,13 @@ class Patience {
   explicit Patience(Nanos time) : step_(time / kSteps) {}
 
   template <class T>
-  [[nodiscard]] std::optional<T> await(std::future<T> result) {
+  void wait_for(const std::future<T>& result) {
     while (result.valid() && steps_left_ > 0 && !is_ready(result, step_)) --steps_left_;
+  }
+
+  template <class T>
+  [[nodiscard]] std::optional<T> await(std::future<T> result) {
+    wait_for(result);
     return is_ready(result) ? std::optional<T>{result.get()} : std::nullopt;
   }
 

@@ -67,12 +67,16 @@ DiskNote::DiskNote(const fs::path& folder, const std::string& guest)
 
 DiskNote::~DiskNote() { copy_.is_busy(overdue_ - steady_clock::now()); }
 
-std::optional<bool> DiskNote::lists(std::uint64_t number) const {
-  if (file_.empty()) return false;
-  auto answer = platform::run_detached(
+void DiskNote::ask(std::uint64_t number) {
+  if (file_.empty()) return;
+  asked_ = platform::run_detached(
       [file = file_, number, signature = signature_] { return names(file, number, signature); });
-  if (!platform::is_ready(answer, kDiskPatience)) return std::nullopt;
-  return answer.get();
+  platform::Patience{kDiskPatience}.wait_for(asked_);
+}
+
+std::optional<bool> DiskNote::answer() {
+  if (platform::is_ready(asked_)) answer_ = asked_.get();
+  return file_.empty() ? false : answer_;
 }
 
 // The calibration store makes the folder.

@@ -21,8 +21,10 @@ class DiskNote {
   DiskNote& operator=(const DiskNote&) = delete;
   ~DiskNote();
 
-  // False also if the note is absent. Empty if the disk takes over a second to say.
-  [[nodiscard]] std::optional<bool> lists(std::uint64_t number) const;
+  // Asks whether `number` is listed, and waits a second at most.
+  void ask(std::uint64_t number);
+  // False also if the note is absent. Empty until the disk has said, however late that is.
+  [[nodiscard]] std::optional<bool> answer();
 
   // Starts to add `number`, unless the last attempt is still under way, or it was there a moment ago or when
   // the file was last as it is now.
@@ -31,6 +33,8 @@ class DiskNote {
  private:
   std::filesystem::path file_;
   std::uint64_t signature_;  // Added to each number. A line without one speaks for every guest.
+  std::future<bool> asked_;
+  std::optional<bool> answer_;
   platform::DiskCopy<std::uint64_t> copy_;
   std::chrono::steady_clock::time_point overdue_;  // For the last attempt.
   std::array<std::uint64_t, 2> imprints_{};        // Before the last two attempts.

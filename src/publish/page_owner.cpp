@@ -237,10 +237,14 @@ std::uint64_t PageOwner::keep_token(bool wanted) const try {
   return 0;  // The folder is gone, and mend() will make it again.
 }
 
-std::optional<bool> PageOwner::recalls_a_time(const Files& files) const {
+std::optional<bool> PageOwner::recalls_a_time(const Files& files) {
   if (files.claim().boot == boot_) return true;
-  const std::optional<bool> listed = boots_.lists(boot_);
-  return !listed.has_value() && sources_.in_vm && is_unclaimed_since_boot(files) ? false : listed;
+  if (!std::exchange(has_asked_disk_, true)) boots_.ask(boot_);
+  if (const std::optional<bool> listed = boots_.answer()) return listed;
+  const bool missed_no_claim = sources_.in_vm
+                                   ? is_unclaimed_since_boot(files)
+                                   : files.claim().first_of_its_name == files.notes.header.region_file;
+  return missed_no_claim ? std::optional{false} : std::nullopt;
 }
 
 bool PageOwner::had_applications(const Files& files) const {

@@ -58,8 +58,8 @@ class PageOwner {
   [[nodiscard]] std::uint64_t keep_token(bool wanted) const;
 
   // Whether the region or the state folder says that the clock has been set in this boot. Empty if only the
-  // folder could, and is silent.
-  [[nodiscard]] std::optional<bool> recalls_a_time(const Files& files) const;
+  // folder could, and is silent. Only the first call waits for it.
+  [[nodiscard]] std::optional<bool> recalls_a_time(const Files& files);
 
   // Whether the region shows that applications which had a clock here may still run. A new container has
   // none.
@@ -104,6 +104,7 @@ class PageOwner {
   std::uint64_t container_;
   DiskNote boots_;       // Those in which the clock was set.
   struct stat named_{};  // The last page of this agent's that had the path.
+  bool has_asked_disk_ = false;
   bool took_over_ = false;
   LentFiles lent_;    // Of the files that have the path.
   LentFiles opened_;  // Of the last draft.

@@ -75,6 +75,7 @@ void Publisher::replace(PageOwner::Found& found) {
   const bool traced = reach || found.is_trace || destroyed;
   const std::optional<bool> recalled = owner_.recalls_a_time(*next);
   had_time_ = traced || recalled.value_or(true);
+  presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false;
   if (!is_watched && had_time_ && (owner_.sources().follows_an_agent || owner_.had_applications(*next)))
     old_pages_.watch({});
@@ -82,6 +83,12 @@ void Publisher::replace(PageOwner::Found& found) {
   if (!reach && owner_.token() != 0 && recalled.value_or(true))
     note_.consent = {.clock = true, .handles = true};
   start_over(std::move(next), reach);
+}
+
+// An answer counts however late it is, until the clock has been set.
+void Publisher::heed_late_answer() {
+  if (presumes_a_time_ && note_.epoch == 0 && owner_.recalls_a_time(*files_) == false)
+    had_time_ = presumes_a_time_ = false;
 }
 
 // For the files that have just been ended. False if neither is left to show who still has them.
@@ -177,6 +184,7 @@ bool Publisher::mend(const std::filesystem::path& region) {
   }
   const bool broken = stranded_ || writer_->lost() || files_->notes.lost;
   bool is_set = writer_->entry().terms.is_set();
+  heed_late_answer();
   mending.unlock();
 
   const bool mended = owner_.mend();
@@ -303,6 +311,7 @@ bool Publisher::publish(ClockModel model) {
   // A handle that is left on an unset page must have a time as soon as any other has.
   if (note_.epoch == 0 && model.ceiling != Status::kUnsynced)
     ended_.raise_below(Cover::of(time_at(model, model.slew.anchor), 0));
+  heed_late_answer();
   // Nobody can tell any more what the lost files' readers have seen in the timescale's own epoch.
   if (had_time_ && note_.epoch == 0) model.epoch = drawn_epoch(model.epoch, files_->notes.header.claim);
   const bool taken =

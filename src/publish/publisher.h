@@ -79,6 +79,7 @@ class Publisher {
 
  private:
   void replace(PageOwner::Found& found);
+  void heed_late_answer();
   bool leave_behind(bool ceiling_is_theirs);
   void start_over(MappedFiles next, std::optional<Reach> reach);
   void lift_to_reference(Remains& remains, const Files& next) const;
@@ -95,7 +96,7 @@ class Publisher {
   OldPages old_pages_;
   std::atomic<bool> has_stragglers_{false};
   std::atomic<bool> handed_over_{false};
-  bool had_time_ = false;
+  std::atomic<bool> had_time_{false};
   bool has_lost_its_notes_ = false;
   ClockModel inherited_;
   std::uint64_t earlier_consent_ = 0;
@@ -113,6 +114,7 @@ class Publisher {
   std::optional<Stretch> retracted_in_mending_;
   bool stranded_ = false;  // The region is another, and there is no page for it yet.
   bool wanted_mending_ = false;
+  bool presumes_a_time_ = false;  // Only because the state folder was silent.
 
   // The timing thread's own.
   platform::Counter counter_{0};

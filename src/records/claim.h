@@ -18,6 +18,8 @@ struct Claim {
   // This file's own number, if the agent ended the page of the region before it. A copy has another.
   std::atomic<std::uint64_t> took_over;
   std::atomic<std::uint64_t> container;  // Names that of the agent which wrote `boot`. Release 0.6.0 left 0.
+  // This file's own number, if no other has had its name since the host's boot.
+  std::atomic<std::uint64_t> first_of_its_name;
 };
 
 constexpr std::size_t kClaimOffset = 64;

@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "records/claim.h"
 #include "regions/regions.h"
 #include "transport/device.h"
 #include "transport/identity.h"
@@ -62,6 +63,16 @@ ino_t name_of(const platform::Mapping& file) {
   return transport::identity_of(file.path().filename().string());
 }
 
+// Says whether the name was new. Each has a byte further on in the file, which others may share.
+bool note_name(const std::filesystem::path& record, ino_t name) {
+  constexpr std::size_t kPlaces = std::size_t{1} << 16;
+  const auto place = static_cast<off_t>(2 * AllowList::kSize + name % kPlaces);
+  const platform::Descriptor file = open_entry(record, Access::kWrite);
+  char known = 0;
+  return ::pread(file.get(), &known, 1, place) >= 0 && known == 0 &&
+         ::pwrite(file.get(), "\1", 1, place) == 1;
+}
+
 }  // namespace
 
 AllowList::AllowList(const std::filesystem::path& folder, Keeper keeper)
@@ -101,6 +112,8 @@ void AllowList::accept(const platform::Mapping& file) {
                      ((size == transport::kRegionSize || size == kPmemFileSize) && cover(name_of(file)));
   if (foreign || !(cover(file.inode()) || known)) check_header<Region>(header, file.path());
   enter(file);
+  if (!ring && access_ == Access::kWrite && cover(kComplete) && note_name(file_.path(), name_of(file)))
+    file.as<records::Claim>(records::kClaimOffset).first_of_its_name = file.inode();
   if (ring || (keeper_ == Keeper::kAgent && header.home_folder != 0)) return;
   file.as<Region>().header.home_folder = folder_identity_;
   file.as<Region>().header.home_file = name_of(file);

@@ -202,7 +202,67 @@ TEST_F(Identity, ACleanBootBesideALateDiskGetsTheTimescalesEpoch) {
   };
   EXPECT_TRUE(is_clean(true, Rig::kStart + 1s));
   ASSERT_FALSE(is_clean(true, 1s)) << "it may have been restored";
-  known_bug("clean-boot-gets-a-drawn-epoch", is_clean(false, 1s));
+  ASSERT_FALSE(is_clean(false, 1s)) << "an earlier region may have been deleted";
+}
+
+struct LateDisk : Identity {
+  LateDisk() {
+    rig.writer.reset();
+    rig.page = rig.folder / "run/clock";
+    rig.sources.state = state.path();
+    rig.sources.region = regions::guest_path(shared.path(), "press");
+  }
+  ~LateDisk() override { answer(); }
+
+  // As an agent that is a process does, where every file of an earlier one is gone.
+  void boot() {
+    answer();
+    rig.writer.reset();
+    fs::remove_all(rig.page.parent_path());
+    regions::remove_region(rig.sources.region);
+    regions::AllowList list(shared.path());
+    list.create<transport::GuestRegion>(rig.sources.region);
+    list.accept<transport::GuestRegion>({rig.sources.region, platform::Access::kWrite});
+    fs::remove(note);
+    ASSERT_EQ(::mkfifo(note.c_str(), 0600), 0);
+    rig.start_agent();
+  }
+
+  void answer() const {
+    const platform::Descriptor writer{::open(note.c_str(), O_RDWR)};
+    fs::remove(note);
+  }
+
+  [[nodiscard]] std::uint64_t first_epoch() const {
+    const Line line{rig.next_switch(), rig.truth(), ppm(0)};
+    rig.writer->publish({line, line, {100ns}, Status::kSynced, Rig::kTimescale});
+    return rig.writer->current().epoch;
+  }
+
+  ScratchFolder state;
+  ScratchFolder shared;
+  fs::path note = state / "last-page";
+};
+
+TEST_F(LateDisk, ItsAnswerCountsUntilTheClockIsSet) {
+  boot();
+  rig.mend();
+  ASSERT_EQ(open_result(rig.page), -ENOENT);
+  answer();
+  for (int look = 0; look < 6000 && !fs::exists(rig.page); ++look, ::usleep(10'000)) rig.mend();
+  EXPECT_EQ(now(rig.open()).status, COTIME_UNSYNCED);
+  EXPECT_EQ(first_epoch(), Rig::kTimescale);
+}
+
+TEST_F(LateDisk, IsNotNeededForANameThatTheHostHasNeverHad) {
+  regions::AllowList(shared.path()).note_complete();
+  boot();
+  EXPECT_EQ(first_epoch(), Rig::kTimescale);
+  boot();
+  EXPECT_NE(first_epoch(), Rig::kTimescale);
+  fs::remove(regions::daemon_lock_path(shared.path()));
+  boot();
+  EXPECT_NE(first_epoch(), Rig::kTimescale);
 }
 
 TEST_F(Identity, AStrangersFilesInAnOpenFolderAreNotBelieved) {
