@@ -8,6 +8,8 @@
 #include "clock/rig.h"
 #include "platform/machine_watch.h"
 #include "platform/socket_address.h"
+#include "regions/allow_list.h"
+#include "regions/replacement.h"
 #include "support/known_bug.h"
 
 namespace cotime::clock {
