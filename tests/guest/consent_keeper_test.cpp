@@ -109,6 +109,8 @@ TEST_F(KeptConsents, OneThatWasUsedNeverStandsAgain) {
     if ((lost & 4U) != 0) rig.replace_region();
     restart();
     EXPECT_FALSE(stands()) << lost;
+    if (note().epoch == 0) rig.set();
+    EXPECT_FALSE(stands()) << lost;
     EXPECT_TRUE(host_is_answered());
   }
 }
