@@ -9,9 +9,9 @@
 #include "cli/commands.h"
 #include "cli/region_paths.h"
 #include "cli/text.h"
-#include "monitor/heartbeat.h"
 #include "platform/held_folder.h"
 #include "platform/process_search.h"
+#include "regions/inquiry.h"
 #include "regions/mapping_scan.h"
 #include "regions/ownership.h"
 #include "regions/replacement.h"
@@ -70,17 +70,12 @@ void require_unused(const std::string& name, const fs::path& region) {
     throw BadInput(fmt::format("{} is in use by process {}. Shut that guest down first", region.string(),
                                fmt::join(users, ", ")));
   }
-  if (::geteuid() == 0) return;
-  // Other users' processes cannot be looked into.
-  if ((platform::facts_of(region).st_mode & (S_IRWXG | S_IRWXO)) != 0)
-    throw BadInput(
-        fmt::format("other users can open {}, so only root can tell that it is not in use", region.string()));
-  if (!regions::has_magic<transport::GuestRegion>(regions::open_entry(region, platform::Access::kRead)) ||
-      regions::is_cut_short<transport::GuestRegion>(region))
-    return;
-  const auto mapping = regions::map_unchecked<transport::GuestRegion>(region, platform::Access::kRead);
-  if (monitor::Heartbeats{}.conditions({{name, &mapping.as<transport::GuestRegion>()}}).front().current())
-    throw BadInput(fmt::format("an agent reports in {}. Shut that guest down first", region.string()));
+  if (platform::sees_every_user_of(region.parent_path())) return;
+  const std::optional<bool> in_use = regions::is_in_use(region.parent_path(), name);
+  if (in_use == true) throw BadInput(region.string() + " is in use. Shut that guest down first");
+  if (!in_use.has_value())
+    throw BadInput("cannot tell whether " + region.string() +
+                   " is in use. Run this as root, outside any container");
 }
 
 int remove_guest(const ProvisionArguments& arguments, const fs::path& region) {

@@ -16,6 +16,7 @@
 #include "monitor/orphan_note.h"
 #include "platform/procfs.h"
 #include "regions/ownership.h"
+#include "regions/predecessors.h"
 #include "regions/regions.h"
 
 namespace cotime::cli {
@@ -73,8 +74,8 @@ void add_activity(json& guest, const fs::path& locked) try {
   return;  // The doctor then names every cause that there could be.
 }
 
-void add_orphans(json& guests, const fs::path& regions) {
-  for (const std::string& name : monitor::noted_orphans(regions)) {
+void add_orphans(json& guests, const std::set<std::string>& names) {
+  for (const std::string& name : names) {
     if (std::ranges::none_of(guests, [&](const json& guest) { return guest.at("name") == name; }))
       guests.push_back({{"name", name}, {"vm", name}, {"status", "no region"}, {"synced", false}});
   }
@@ -127,7 +128,8 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   }
   add_host_clock(host, mapped);
   vms.add_to(guests);
-  if (pid) add_orphans(guests, regions);
+  if (pid) add_orphans(guests, monitor::noted_orphans(regions));
+  add_orphans(guests, regions::guests_on_lost_regions(regions));  // A later daemon has never had those.
   const bool serves_one = std::ranges::count(served, true) > 0;
   const std::string activity = pid && !serves_one ? platform::activity_of(*pid, "cotime-host") : "";
   // With nobody to serve, a daemon that runs is all that can be asked.

@@ -33,11 +33,12 @@ Link Link::in_folder(const std::filesystem::path& folder, const std::string& nam
   regions::AllowList allow_list(folder);
   allow_list.create<RingRegion>(ring);
   if (regions::region_offset(region) != 0) throw BadInput(region.string() + " is a VM's pmem device");
-  allow_list.create<GuestRegion>(region);
+  const bool is_new = allow_list.create<GuestRegion>(region);
   Link link(regions::map_unchecked<RingRegion>(ring, Access::kWrite),
             regions::map_unchecked<GuestRegion>(region, Access::kWrite));
   allow_list.accept<GuestRegion>(*link.region_);
   allow_list.accept<RingRegion>(*link.ring_);
+  if (is_new) link.region().header.made_by_agent.store(1, std::memory_order_relaxed);
 
   if (before != nullptr && !before->region_->replaced()) {
     link.region_ = before->region_;

@@ -147,7 +147,7 @@ void run_daemon(const Options& options) {
   keep_asking(SourceAddresses::of(options.time_source), responders.system_clock().source_answers());
 
   Orphans orphans(options.regions);
-  orphans.follow(views_of(folder.port_table()), folder.refused());
+  orphans.follow(views_of(folder.port_table()), folder.refused(), folder.stranded());
   const ServiceContext context{
       .options = options,
       .guests = [&] { return views_of(*responders.port_table()); },
@@ -171,7 +171,7 @@ void run_daemon(const Options& options) {
       for (const auto& service : services) service->guests_changed();
     }
     if (folder_trouble.stands()) require_no_rival(options.regions);
-    orphans.follow(views_of(*responders.port_table()), folder.refused());
+    orphans.follow(views_of(*responders.port_table()), folder.refused(), folder.stranded());
     // A tick visits every region, which a guest that comes or goes need not wait for, nor cause.
     if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !lookout.stirred()) {
       lookout.welcome(responders.port_table()->admitted_after(admissions));

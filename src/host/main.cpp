@@ -8,6 +8,7 @@
 #include "host/daemon.h"
 #include "host/metrics.h"
 #include "host/reference.h"
+#include "host/region_holders.h"
 #include "host/sleep_hook.h"
 #include "host/time_source.h"
 #include "platform/detached.h"
@@ -83,6 +84,7 @@ int run(int argc, const char* const* argv) {
     return std::max(code, origins->report_faults("cotime-host"));
   }
   check(*origins, options);
+  RegionHolders::make_room();
   platform::detach_into_processes();
   const config::Logging logging("cotime-host");
   run_daemon(options);

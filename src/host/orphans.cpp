@@ -18,6 +18,8 @@ namespace {
 constexpr int kReportsOfAnOrphan = 2;
 // Several rounds at the slowest rate. The mapping keeps the deleted file's memory until then.
 constexpr std::chrono::seconds kSilenceOfAStoppedGuest{5};
+// A command such as `status` has a region for a moment too.
+constexpr std::chrono::seconds kLongestVisit{1};
 // A launch that gets no region changes nothing in the folder.
 constexpr std::chrono::seconds kLookAtLaunches{5};
 
@@ -58,9 +60,10 @@ std::shared_ptr<const platform::Mapping> blank_region() try {
 
 }  // namespace
 
-bool Orphans::Departed::runs_on() const { return unended || reports == kReportsOfAnOrphan; }
+bool Orphans::Departed::runs_on() const { return unended || stranded || reports == kReportsOfAnOrphan; }
 
-void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refused) {
+void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refused,
+                     const std::set<std::string>& stranded) {
   const auto now = std::chrono::steady_clock::now();
   const std::set<std::string> names = names_of(present);
   if (present.empty() && !refused.empty()) monitor::note_all_refused(regions_);
@@ -79,6 +82,8 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
   unended.merge(refused);
   for (Departed& guest : departed_) {
     guest.unended = unended.erase(guest.view.name) > 0;
+    guest.held = stranded.contains(guest.view.name);
+    guest.stranded = guest.held && now - guest.left > kLongestVisit;
     if (const std::uint64_t report = report_in(guest.view); std::exchange(guest.report, report) != report) {
       guest.reports = std::min(guest.reports + 1, kReportsOfAnOrphan);
       guest.heard = now;
@@ -92,7 +97,7 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
   }
   std::erase_if(departed_, [&](const Departed& guest) {
     const bool has_stopped = guest.report == 0 || now - guest.heard > kSilenceOfAStoppedGuest;
-    return names.contains(guest.view.name) || (has_stopped && !guest.unended);
+    return names.contains(guest.view.name) || (has_stopped && !guest.unended && !guest.held);
   });
   std::set<std::string> orphans;
   for (const Departed& guest : departed_) {
@@ -105,7 +110,9 @@ std::vector<GuestView> Orphans::added_to(std::vector<GuestView> present) const {
   const std::set<std::string> names = names_of(present);
   const std::scoped_lock lock(mutex_);
   for (const Departed& guest : departed_) {
-    if (guest.runs_on() && !names.contains(guest.view.name)) present.push_back(guest.view);
+    // Nothing is said of a deletion that may yet prove to be a shutdown.
+    if ((guest.runs_on() || guest.held) && !names.contains(guest.view.name))
+      present.emplace_back(guest.view).deleted = guest.runs_on();
   }
   return present;
 }

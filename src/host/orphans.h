@@ -1,6 +1,6 @@
 // Guests that run on after their regions have been deleted or refused, or that never had one. They are no
 // longer served, but must not pass for guests that were shut down. Their agents' reports tell the two apart,
-// and so do the hook's records of libvirt's VMs, and an entry that is still in the folder.
+// and so do the hook's records of libvirt's VMs, an entry that is still in the folder, and a holder.
 #pragma once
 
 #include <chrono>
@@ -21,7 +21,8 @@ class Orphans {
   explicit Orphans(std::filesystem::path regions) : regions_(std::move(regions)) {}
 
   // On the main thread, several times a second.
-  void follow(std::vector<GuestView> present, std::set<std::string> refused);
+  void follow(std::vector<GuestView> present, std::set<std::string> refused,
+              const std::set<std::string>& stranded);
 
   // For any thread: those guests, and the orphans that have other names.
   [[nodiscard]] std::vector<GuestView> added_to(std::vector<GuestView> present) const;
@@ -33,6 +34,9 @@ class Orphans {
     int reports = 0;           // That it has written since it left, up to kReportsOfAnOrphan.
     std::chrono::steady_clock::time_point heard;
     bool unended = false;  // The hook has not seen its VM end, or its entry is still in the folder.
+    bool held = false;
+    bool stranded = false;  // It has been held for longer than a visit.
+    std::chrono::steady_clock::time_point left = heard;
 
     [[nodiscard]] bool runs_on() const;
   };

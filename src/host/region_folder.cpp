@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "platform/file_facts.h"
 #include "platform/lost_pages.h"
+#include "regions/inquiry.h"
 #include "regions/ownership.h"
 #include "regions/regions.h"
 #include "regions/repair.h"
@@ -89,7 +90,7 @@ bool RegionFolder::follow_ring() {
 void RegionFolder::restore_lost_pages() {
   lost_pages_ = platform::lost_pages();
   if (!port_table_.ring->replaced()) port_table_.ring->restore();
-  for (const Member& member : port_table_.members) member.mapping->restore();
+  for (const Member& member : port_table_.members) holders_.restore(member);
 }
 
 RegionFolder::Changes RegionFolder::drain_changes() const {
@@ -102,6 +103,8 @@ RegionFolder::Changes RegionFolder::drain_changes() const {
       at += sizeof *event + event->len;
       // One with no name is about the folder itself, or says that events were lost.
       changes.everything |= entry.empty();
+      if (entry.starts_with(regions::kInquiryPrefix) && (event->mask & IN_CREATE) != 0)
+        changes.inquiries.emplace(entry.substr(regions::kInquiryPrefix.size()));
       if (!entry.starts_with(regions::kGuestPrefix)) {
         changes.others |= !entry.starts_with('#');  // The kernel's name for a draft that has none yet.
         continue;
@@ -113,11 +116,23 @@ RegionFolder::Changes RegionFolder::drain_changes() const {
   return changes;
 }
 
-// It looks only at the files that events name, since a crowd that boots leaves the daemon little CPU time.
 bool RegionFolder::refresh() {
+  Changes changes = drain_changes();
+  const std::set<std::string> inquiries = std::exchange(changes.inquiries, {});
+  const bool changed = follow(std::move(changes));
+  holders_.follow(*allow_list_);
+  for (const std::string& name : inquiries) {
+    const auto member = std::ranges::find(port_table_.members, name, &Member::name);
+    regions::answer_inquiry(folder_, name,
+                            member == port_table_.members.end() ? std::nullopt : holders_.is_held(*member));
+  }
+  return changed;
+}
+
+// It looks only at the files that events name, since a crowd that boots leaves the daemon little CPU time.
+bool RegionFolder::follow(Changes changes) {
   const bool lost_pages = lost_pages_ != platform::lost_pages();
   const bool disowned = allow_list_->replaced();  // A mount over the folder gives no event.
-  Changes changes = drain_changes();
   changes.everything |= incomplete_ || lost_pages || disowned;
   only_guests_changed_ = !changes.everything && !changes.others;
   if (only_guests_changed_ && changes.guests.empty()) return false;
@@ -162,7 +177,7 @@ std::set<std::string> RegionFolder::refused() const {
 
 bool RegionFolder::has_left(const Member& member) {
   if (!member.mapping->replaced()) return false;
-  if (!member.region().host_status.signal().voided()) allow_list_->note_loss(*member.mapping);
+  holders_.lose(member, *allow_list_);
   regions::void_region(member.region());
   allow_list_->forget(*member.mapping);
   spdlog::info("guest {} left", member.name);
@@ -178,17 +193,36 @@ bool RegionFolder::try_to_admit(const std::string& name) {
 
 void RegionFolder::admit(const std::string& name) {
   const auto path = regions::guest_path(folder_, name);
-  Member member{
-      .name = name,
-      .guest_id = transport::identity_of(name),
-      .port = free_port(),
-      .serial = ++admissions_,
-      .mapping = std::make_shared<const Mapping>(regions::map_unchecked<GuestRegion>(path, Access::kWrite))};
+  platform::Descriptor file = regions::open_entry(path, Access::kWrite);
+  regions::label_carrier(file);
+  Member member{.name = name,
+                .guest_id = transport::identity_of(name),
+                .serial = ++admissions_,
+                .mapping = std::make_shared<const Mapping>(file, path, Access::kWrite, sizeof(GuestRegion),
+                                                           regions::region_offset(platform::facts_of(file)))};
   allow_list_->accept<GuestRegion>(*member.mapping);
+  if (port_table_.members.size() == kMaxGuests) reclaim_a_port();
+  member.port = free_port();
   faults_.assigned(member.port, name);
   // Each line starts a thread, which would double the time that a restart takes.
   if (!starting_) spdlog::info("guest {} joined on port {}", name, member.port);
+  holders_.admit(member, std::move(file));
   port_table_.members.push_back(std::move(member));
+}
+
+// Nothing else removes the region of a guest that is a process. The one that has been idle longest goes.
+void RegionFolder::reclaim_a_port() {
+  std::multimap<std::int64_t, std::vector<Member>::iterator> by_last_round;
+  for (auto member = port_table_.members.begin(); member != port_table_.members.end(); ++member) {
+    if (member->region().header.made_by_agent != 0)
+      by_last_round.emplace(member->region().next_round_ns, member);
+  }
+  for (const auto& [last_round, member] : by_last_round) {
+    if (holders_.is_held(*member) != false) continue;
+    if (!member->mapping->replaced()) regions::remove_region(member->mapping->path());
+    if (has_left(*member)) port_table_.members.erase(member);
+    return;
+  }
 }
 
 std::uint16_t RegionFolder::free_port() const {

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "host/port_table.h"
+#include "host/region_holders.h"
 #include "monitor/trouble.h"
 #include "platform/descriptor.h"
 #include "platform/fault_points.h"
@@ -42,12 +43,15 @@ class RegionFolder {
 
   // The guests that have an entry in the folder, and are not served.
   [[nodiscard]] std::set<std::string> refused() const;
+  // Those that have none, but still have the region that was deleted.
+  [[nodiscard]] std::set<std::string> stranded() const { return holders_.stranded(); }
 
  private:
   struct Changes {
     bool others = false;      // Entries that are no guest's.
     bool everything = false;  // May have changed.
     std::set<std::string> guests;
+    std::set<std::string> inquiries;
   };
 
   void own();
@@ -56,9 +60,11 @@ class RegionFolder {
   [[nodiscard]] bool follow_ring();
   void restore_lost_pages();
   [[nodiscard]] Changes drain_changes() const;
+  [[nodiscard]] bool follow(Changes changes);
   [[nodiscard]] bool has_left(const Member& member);
   [[nodiscard]] bool try_to_admit(const std::string& name);
   void admit(const std::string& name);
+  void reclaim_a_port();
   [[nodiscard]] std::uint16_t free_port() const;
 
   std::filesystem::path folder_;
@@ -70,6 +76,7 @@ class RegionFolder {
   platform::Descriptor notes_;
   std::unique_ptr<regions::AllowList> allow_list_;
   PortTable port_table_;
+  RegionHolders holders_;
   std::uint64_t admissions_ = 0;
   std::map<std::string, monitor::Trouble> refusals_;  // By guest; each is logged once, and tried again.
   monitor::Trouble ring_refusal_;

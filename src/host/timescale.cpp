@@ -10,7 +10,9 @@
 #include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "platform/file_facts.h"
+#include "platform/held_folder.h"
 #include "platform/machine.h"
+#include "platform/procfs.h"
 #include "regions/allow_list.h"
 #include "regions/entries.h"
 #include "store/database.h"
@@ -28,6 +30,7 @@ struct TimescaleFile {
 };
 
 constexpr const char* kFile = "timescale";
+constexpr const char* kPlace = "last-place";
 
 // A guest slews over a step of up to this much.
 constexpr double kLongestStepNs = 1e9;
@@ -88,6 +91,22 @@ std::optional<TimescaleRecord> read_from_disk(const fs::path& folder, Nanos pres
   return platform::is_ready(reading, std::chrono::seconds{1}) ? reading.get() : std::nullopt;
 }
 
+std::string name_of_place(const fs::path& regions) {
+  return platform::name_of_container() + ' ' + platform::name_of_file_system(regions);
+}
+
+// Whether the last daemon had another container and another file system, so that its regions were not these.
+bool is_in_a_new_place(const Options& options) {
+  if (!platform::is_in_container()) return false;
+  auto answer = platform::run_detached([file = options.state / kPlace, regions = options.regions] {
+    std::string container;
+    std::string system;
+    return std::ifstream(file) >> container >> system && container != platform::name_of_container() &&
+           system != platform::name_of_file_system(regions);
+  });
+  return platform::is_ready(answer, std::chrono::seconds{1}) && answer.get();
+}
+
 platform::Mapping create_in(const fs::path& folder) {
   regions::remove_entry(folder / kFile);
   regions::create_entry(folder / kFile, {}, sizeof(TimescaleFile), 0644);
@@ -138,7 +157,8 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   auto earlier = read_from(options.regions, steering_of_witness(reference));
   const bool recent = earlier.has_value();
   if (!earlier) earlier = read_from_disk(options.state, steering_of_witness(reference));
-  if (!earlier || earlier->boot != record_.boot) regions::AllowList(options.regions).note_complete();
+  if (!earlier || earlier->boot != record_.boot || (!recent && is_in_a_new_place(options)))
+    regions::AllowList(options.regions).note_complete();
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
   Reference::News& news = reference.news();
@@ -192,10 +212,13 @@ void TimescaleKeeper::keep() {
   const auto renewal = static_cast<std::uint64_t>(offset / std::chrono::milliseconds{250} +
                                                   (record_.before / std::chrono::minutes{10} << 40));
   // It needs no flush, since it is of no use after a reboot.
-  on_disk_.keep(record_.id + renewal, [folder = options_.state, record = record_, steering] {
-    store::create_durable_folder(folder);
-    write_to(create_in(folder), record, steering);
-  });
+  on_disk_.keep(record_.id + renewal,
+                [folder = options_.state, regions = options_.regions, record = record_, steering] {
+                  store::create_durable_folder(folder);
+                  if (platform::is_in_container())
+                    platform::write_in_held_folder(folder / kPlace, name_of_place(regions));
+                  write_to(create_in(folder), record, steering);
+                });
 }
 
 }  // namespace cotime::host

@@ -88,8 +88,9 @@ bool Mapping::replaced() const {
          (S_ISREG(named.st_mode) && static_cast<std::size_t>(named.st_size) < offset_ + size());
 }
 
-void Mapping::restore() const {
-  const Descriptor file{::open(path_.c_str(), open_flags(access_) | O_CLOEXEC)};
+void Mapping::restore() const { restore(Descriptor{::open(path_.c_str(), open_flags(access_) | O_CLOEXEC)}); }
+
+void Mapping::restore(const Descriptor& file) const {
   if (file.get() < 0 || !is_same_file(facts_of(file), file_)) return;
   if (::mmap(memory_.get(), size(), protection(access_), MAP_SHARED | MAP_FIXED, file.get(),
              static_cast<off_t>(offset_)) == MAP_FAILED)

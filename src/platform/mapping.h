@@ -38,6 +38,7 @@ class Mapping {
 
   // Maps the same file at the same address, in place of the pages that survive_lost_pages() put there.
   void restore() const;
+  void restore(const Descriptor& file) const;
 
  private:
   struct Unmap {

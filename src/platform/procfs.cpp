@@ -1,13 +1,18 @@
 #include "platform/procfs.h"
 
+#include <linux/magic.h>
+#include <sys/statfs.h>
+
+#include <bit>
+#include <cstdlib>
 #include <ctime>
 #include <fstream>
 #include <sstream>
+#include <string>
 #include <thread>
 
-#include <cstdlib>
-#include <string>
 #include "base/kernel_clocks.h"
+#include "platform/file_facts.h"
 
 namespace cotime::platform {
 
@@ -21,6 +26,27 @@ pid_t live_thread_of(pid_t process) {
     if (const pid_t id = std::stoi(thread.filename()); id != process) return id;
   }
   return process;
+}
+
+// Whether it is in memory that was mounted just after /proc, as the container was set up. Any later date will
+// not do, since the system clock may have been set back between the host's mounts and the container's.
+bool is_containers_own(const fs::path& folder) {
+  constexpr Nanos kLongestSetUp = std::chrono::seconds{5};
+  std::error_code unreadable;
+  fs::path top = fs::weakly_canonical(fs::absolute(folder), unreadable);
+  while (top.has_relative_path() &&
+         (id_of(top).first == 0 || id_of(top).first == id_of(top.parent_path()).first))
+    top = top.parent_path();
+  struct statx facts{};
+  struct statfs system{};
+  if (::statx(AT_FDCWD, top.c_str(), 0, STATX_BTIME | STATX_INO, &facts) != 0 ||
+      ::statfs(top.c_str(), &system) != 0)
+    return false;
+  const timespec began = facts_of("/proc").st_ctim;
+  const Nanos later = std::chrono::seconds{facts.stx_btime.tv_sec - began.tv_sec} +
+                      Nanos{facts.stx_btime.tv_nsec - began.tv_nsec};
+  // Any other inode is a folder that was bound in.
+  return system.f_type == TMPFS_MAGIC && facts.stx_ino == 1 && later >= Nanos{} && later < kLongestSetUp;
 }
 
 }  // namespace
@@ -71,6 +97,12 @@ std::vector<OpenFile> files_open_in(pid_t process) {
   return files;
 }
 
+std::string name_of_program(pid_t process) {
+  std::string name;
+  std::getline(std::ifstream(proc_folder(process) / "comm"), name);
+  return name;
+}
+
 std::string facts_after_name(const fs::path& folder) {
   std::string line;
   std::getline(std::ifstream(folder / "stat"), line);
@@ -87,11 +119,28 @@ std::string name_of_container() {
   return fs::read_symlink("/proc/self/ns/pid", hidden).string() + start;
 }
 
+std::string name_of_file_system(const fs::path& folder) {
+  struct statfs facts{};
+  ::statfs(folder.c_str(), &facts);
+  const auto id = std::bit_cast<std::uint64_t>(facts.f_fsid);
+  return id == 0 || facts.f_type == OVERLAYFS_SUPER_MAGIC ? name_of_container() : std::to_string(id);
+}
+
+bool is_in_container() {
+  constexpr ino_t kFirstPidNamespace = 0xEFFFFFFC;
+  return facts_of("/proc/self/ns/pid").st_ino != kFirstPidNamespace;
+}
+
+bool sees_every_user_of(const fs::path& folder) {
+  return ::geteuid() == 0 && facts_of(proc_folder(1)).st_ino != 0 &&
+         (!is_in_container() || is_containers_own(folder));
+}
+
+bool is_closed_to_us(pid_t process) { return errno != ENOENT && errno != ESRCH && process != 1; }
+
 std::string activity_of(pid_t process, std::string_view program) {
-  std::string name;
-  std::getline(std::ifstream(proc_folder(process) / "comm"), name);
   clockid_t cpu_clock{};
-  if (name != program || ::clock_getcpuclockid(process, &cpu_clock) != 0) return "";
+  if (name_of_program(process) != program || ::clock_getcpuclockid(process, &cpu_clock) != 0) return "";
   constexpr int kLooks = 5;
   constexpr Nanos kBetween = std::chrono::milliseconds{4};
   const Nanos used = try_read_clock(cpu_clock).value_or(Nanos{});

@@ -20,11 +20,23 @@ constexpr const char* kDetachedProcess = "cotime-disk";
 [[nodiscard]] std::map<uid_t, std::vector<pid_t>> processes_by_real_user();
 [[nodiscard]] std::filesystem::path proc_folder(pid_t process);
 
+[[nodiscard]] std::string name_of_program(pid_t process);
+
 // Of the `stat` in a process's or a thread's folder, from its state on. Empty if that cannot be read.
 [[nodiscard]] std::string facts_after_name(const std::filesystem::path& folder);
 
 // Names this process's PID namespace. A later one may get the same number, but not the same start.
 [[nodiscard]] std::string name_of_container();
+// Likewise for the file system of that folder. A container's own root has the container's name.
+[[nodiscard]] std::string name_of_file_system(const std::filesystem::path& folder);
+
+[[nodiscard]] bool is_in_container();
+// Whether this is root, and /proc lists every process that can have a file of that folder. In a container,
+// that takes a file system of the container's own.
+[[nodiscard]] bool sees_every_user_of(const std::filesystem::path& folder);
+// Just after one of its files could not be opened. Some systems hide their init even from root, and that has
+// nothing of cotime's.
+[[nodiscard]] bool is_closed_to_us(pid_t process);
 
 struct OpenFile {
   std::filesystem::path link;  // It opens the file, even one that has been deleted.

@@ -31,12 +31,10 @@ static_assert(sizeof(AllowedFiles) == AllowList::kSize);
 // More kinds of entry, which no inode will equal.
 constexpr std::uint64_t entry_of_lost(ino_t inode) { return ~std::uint64_t{inode}; }
 constexpr std::uint64_t kComplete = entry_of_lost(0);
-constexpr std::uint64_t kServedOutsideContainers = std::uint64_t{1} << 63;
-
-bool sees_every_process() {
-  constexpr ino_t kFirstPidNamespace = 0xEFFFFFFC;
-  return platform::facts_of("/proc/self/ns/pid").st_ino == kFirstPidNamespace;
-}
+// Under this tag stands the name of a guest whose applications may still have an earlier region.
+constexpr std::uint64_t kTag = std::uint64_t{0xFFFFFF} << 40;
+constexpr std::uint64_t kLoser = std::uint64_t{0xFFFFFE} << 40;
+constexpr std::uint64_t entry_of_loser(std::uint64_t name) { return kLoser | (name & ~kTag); }
 
 Access create_record(const std::filesystem::path& folder) {
   create_folder(folder);
@@ -59,9 +57,8 @@ platform::Mapping map_record(const std::filesystem::path& path, Access access) {
 }
 
 // Names are listed among the inodes, so that a copy that takes a region's place is known too.
-ino_t name_of(const platform::Mapping& file) {
-  return transport::identity_of(file.path().filename().string());
-}
+ino_t name_of(const std::filesystem::path& file) { return transport::identity_of(file.filename().string()); }
+ino_t name_of(const platform::Mapping& file) { return name_of(file.path()); }
 
 // Says whether the name was new. Each has a byte further on in the file, which others may share.
 bool note_name(const std::filesystem::path& record, ino_t name) {
@@ -79,12 +76,14 @@ AllowList::AllowList(const std::filesystem::path& folder, Keeper keeper)
     : access_(create_record(folder)),
       file_(map_record(daemon_lock_path(folder), access_)),
       folder_identity_(identity_of_folder(folder)),
-      keeper_(keeper) {
-  if (keeper == Keeper::kDaemon && sees_every_process()) add(kServedOutsideContainers);
-}
+      keeper_(keeper) {}
 
 template <class Region>
-void AllowList::create(const std::filesystem::path& path) {
+bool AllowList::create(const std::filesystem::path& path) {
+  // The daemon has yet to see that loss, or is down.
+  if (std::is_same_v<Region, transport::GuestRegion> &&
+      (platform::facts_of(path).st_nlink == 0 || is_cut_short<Region>(path)) && cover(name_of(path)))
+    add(entry_of_loser(name_of(path)));
   const auto make = [&] {
     ino_t draft = 0;
     const bool created = create_region<Region>(path, [&](ino_t inode) {
@@ -94,9 +93,10 @@ void AllowList::create(const std::filesystem::path& path) {
     if (!created && draft != 0) replace(draft, 0);  // Another process was quicker.
     return created;
   };
-  if (make() || !is_cut_short<Region>(path)) return;
+  if (make()) return true;
+  if (!is_cut_short<Region>(path)) return false;
   remove_entry(path);
-  make();
+  return make();
 }
 
 template <class Region>
@@ -129,7 +129,15 @@ void AllowList::forget(const platform::Mapping& file) {
   if (std::error_code gone; !std::filesystem::exists(file.path(), gone)) replace(name_of(file), 0);
 }
 
-void AllowList::note_loss(const platform::Mapping& file) { add(entry_of_lost(file.inode())); }
+void AllowList::note_loss(const platform::Mapping& file, bool had_notice) {
+  add(entry_of_loser(name_of(file)));
+  if (!had_notice) add(entry_of_lost(file.inode()));
+}
+
+void AllowList::end_loss(const platform::Mapping& file, bool has_another) {
+  replace(entry_of_lost(file.inode()), 0);
+  if (!has_another) replace(entry_of_loser(name_of(file)), 0);
+}
 
 void AllowList::note_complete() { add(kComplete); }
 
@@ -146,7 +154,7 @@ void AllowList::add(ino_t inode) {
     for (auto& entry : record.inodes) entry = 0;
   }
   // A full record is mostly of files that were deleted while no daemon ran.
-  if (!replace(0, inode)) record.inodes[inode % record.inodes.size()] = inode;
+  if (!replace(0, inode) && !replace(kComplete, inode)) record.inodes[inode % record.inodes.size()] = inode;
 }
 
 bool AllowList::replace(ino_t before, ino_t after) {
@@ -168,7 +176,14 @@ ListedFiles::ListedFiles(const std::filesystem::path& folder) {
   entries_ = {words.begin() + 1, words.end()};
   entries_.erase(0);
   complete_ = entries_.erase(kComplete) > 0;
-  served_out_of_sight_ = entries_.erase(kServedOutsideContainers) > 0 && !sees_every_process();
+}
+
+bool ListedFiles::empty() const {
+  return std::ranges::all_of(entries_, [](std::uint64_t entry) { return (entry & kTag) == kLoser; });
+}
+
+bool ListedFiles::has_lost_one_of(const std::filesystem::path& region) const {
+  return entries_.contains(entry_of_loser(name_of(region)));
 }
 
 bool ListedFiles::has(ino_t inode) const {
@@ -180,8 +195,8 @@ void ListedFiles::tick_off(std::string_view name, ino_t inode) {
     entries_.erase(entry);
 }
 
-template void AllowList::create<transport::RingRegion>(const std::filesystem::path&);
-template void AllowList::create<transport::GuestRegion>(const std::filesystem::path&);
+template bool AllowList::create<transport::RingRegion>(const std::filesystem::path&);
+template bool AllowList::create<transport::GuestRegion>(const std::filesystem::path&);
 template void AllowList::accept<transport::RingRegion>(const platform::Mapping&);
 template void AllowList::accept<transport::GuestRegion>(const platform::Mapping&);
 

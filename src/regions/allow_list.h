@@ -26,9 +26,9 @@ class AllowList {
   explicit AllowList(const std::filesystem::path& folder, Keeper keeper = Keeper::kAgent);
 
   // Creates a RingRegion or GuestRegion, unless it exists and has not been cut short. It is listed before
-  // anybody can see it.
+  // anybody can see it. True if this call made it.
   template <class Region>
-  void create(const std::filesystem::path& path);
+  bool create(const std::filesystem::path& path);
 
   // Throws BadInput unless the header is this release's, or the file is listed and merely written over. So is
   // a file of a region's size that has taken the name of a listed one.
@@ -40,8 +40,10 @@ class AllowList {
 
   void forget(const platform::Mapping& file);
 
-  // For a region that has gone without notice, so that its guest may still have it.
-  void note_loss(const platform::Mapping& file);
+  // For a region that has gone, and that its guest may still have. One that `had_notice` needs no marker.
+  void note_loss(const platform::Mapping& file, bool had_notice);
+  // Once nobody has it, though its guest may still have another that was lost.
+  void end_loss(const platform::Mapping& file, bool has_another);
 
   // For the first daemon of a boot: no region can have been served and lost before this record began.
   void note_complete();
@@ -66,17 +68,16 @@ class ListedFiles {
 
   // Whether it has, or had, every region that was served since the boot and not duly removed.
   [[nodiscard]] bool complete() const { return complete_; }
-  // Whether this process is in a container that the daemon was outside of, as its guests may be.
-  [[nodiscard]] bool served_out_of_sight() const { return served_out_of_sight_; }
+  // Whether somebody may still have an earlier file of that region.
+  [[nodiscard]] bool has_lost_one_of(const std::filesystem::path& region) const;
   [[nodiscard]] bool has(ino_t inode) const;
-  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] bool empty() const;
 
   void tick_off(std::string_view name, ino_t inode);
 
  private:
   std::set<std::uint64_t> entries_;
   bool complete_ = false;
-  bool served_out_of_sight_ = false;
 };
 
 }  // namespace cotime::regions

@@ -137,9 +137,7 @@ std::vector<Candidate> MappingScan::mapped_by(pid_t process, const std::set<File
   std::set<FileId> seen;
   RegionDescriptors descriptors{process};
   std::ifstream maps{platform::proc_folder(process) / "maps"};
-  // Some systems hide their init even from root, and that is nobody's guest.
-  if (!maps && errno != ENOENT && errno != ESRCH && process != 1)
-    return {{.holder = process, .unread = true}};
+  if (!maps && platform::is_closed_to_us(process)) return {{.holder = process, .unread = true}};
   for (std::string line; std::getline(maps, line);) {
     const std::size_t name = line.find('/');
     if (name == std::string::npos) continue;

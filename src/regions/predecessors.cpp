@@ -69,8 +69,8 @@ class Search {
 
     auto processes = platform::processes_by_real_user();
     const bool as_launched = all_are_as_launched();
-    bool unread = ::geteuid() != 0;
-    if (as_launched || unread)
+    bool unread = !platform::sees_every_user_of(folder_);
+    if (as_launched || ::geteuid() != 0)
       std::erase_if(processes, [](const auto& of) { return of.first != ::geteuid(); });
     const auto look = [scan = scan_, present = present_, daemon = daemon_](pid_t process) {
       return process == daemon ? std::vector<Candidate>{} : scan->mapped_by(process, present);
@@ -87,12 +87,11 @@ class Search {
     }
     for (const auto& unseen : search.unseen)
       result.unsearched.push_back("the processes of user " + std::to_string(unseen.first));
-    if ((unread || listed_.served_out_of_sight()) && !as_launched) result.hidden = hidden();
+    if (unread && !as_launched) result.hidden = hidden();
     result.found = std::move(found_);
     return result;
   }
 
- private:
   [[nodiscard]] Predecessors::Hidden hidden() const {
     ListedFiles lost{folder_};
     std::vector<fs::path> files = regions_in_folder();
@@ -105,6 +104,7 @@ class Search {
     return lost.complete() ? Predecessors::Hidden::kNothing : Predecessors::Hidden::kUnknown;
   }
 
+ private:
   // Each named guest has taken up the region that is in the folder.
   [[nodiscard]] bool all_are_at_home() const try {
     return sought_.guests && std::ranges::includes(present_, sought_.launched) &&
@@ -283,6 +283,18 @@ class Search {
 
 Predecessors reach_predecessors(const Sought& sought, const Reach& reach) {
   return Search(sought, reach).run();
+}
+
+std::set<std::string> guests_on_lost_regions(const fs::path& folder) {
+  const Sought all{.folder = folder};
+  const Reach leave_alone = [](const std::string& /*guest*/, const Descriptor& /*file*/) {};
+  Search search(all, leave_alone);
+  std::set<std::string> guests;
+  if (search.hidden() == Predecessors::Hidden::kNothing) return guests;
+  for (const Predecessor& earlier : search.run().found) {
+    if (!earlier.holders.empty()) guests.insert(earlier.guest);
+  }
+  return guests;
 }
 
 }  // namespace cotime::regions

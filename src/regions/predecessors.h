@@ -46,4 +46,7 @@ struct Predecessors {
 
 [[nodiscard]] Predecessors reach_predecessors(const Sought& sought, const Reach& reach);
 
+// The guests of which some process has an earlier file. It looks only if the folder may have lost one.
+[[nodiscard]] std::set<std::string> guests_on_lost_regions(const std::filesystem::path& folder);
+
 }  // namespace cotime::regions

@@ -31,6 +31,8 @@ struct alignas(128) RegionHeader {
   // them.
   std::atomic<std::uint64_t> home_folder;
   std::atomic<std::uint64_t> home_file;
+  // 1 if the agent of a guest that is a process made the file, and so would make it again.
+  std::atomic<std::uint64_t> made_by_agent;
 };
 
 // The queue that all guests share. A sender claims a ticket and fills that ticket's slot. The daemon

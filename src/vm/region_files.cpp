@@ -110,6 +110,7 @@ RegionUsers users_of_regions() {
   using Use = std::pair<platform::FileId, pid_t>;
   const auto look = [](pid_t process) {
     std::set<Use> uses;
+    if (platform::name_of_program(process) == "cotime-host") return uses;  // It lets go by itself.
     for (const platform::OpenFile& open : platform::files_open_in(process)) {
       if (open.name.string().find(regions::kGuestPrefix) != std::string::npos)
         uses.emplace(platform::id_of(platform::cached_facts_of(open.link)), process);

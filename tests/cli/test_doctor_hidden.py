@@ -3,7 +3,6 @@
 import signal
 import time
 
-from known_bug import known_bug, the_bug
 from rig import cotime, wait_for
 from test_doctor import broken_on_host, links
 
@@ -35,14 +34,15 @@ def lose_a_guests_region(plant):
     wait_for(lambda: "no region" in cotime("status", "--regions", outside).stdout, 20, "row")
 
 
-@known_bug("doctor-misses-a-guest-with-no-region")
 def test_the_next_daemon_knows_of_a_guest_without_its_region(plant):
     lose_a_guests_region(plant)
     plant.kill(plant.daemon)
     plant.start_daemon()
     wait_for(lambda: not (plant.regions / "without-region").exists(), 20, "first look of the next daemon")
-    with the_bug():
-        assert "no region" in cotime("status", "--regions", plant.regions).stdout
+    assert "no region" in cotime("status", "--regions", plant.regions).stdout
+    assert ("vm", "press") in broken_on_host(plant)
+    plant.kill(plant.agents["press"])
+    wait_for(lambda: "press" not in cotime("status", "--regions", plant.regions).stdout, 20, "end of the row")
 
 
 def test_a_guest_that_runs_on_without_its_region_is_broken(plant):

@@ -175,7 +175,9 @@ def test_a_region_that_the_daemon_refuses_is_no_shutdown(plant, daemon_is):
     if daemon_is == "down":
         plant.start_daemon(plant.address)
     assert [event["cause"] for event in wait_for(lambda: logged(plant), 20, "line")] == ["region_deleted"]
-    assert has_series()
+    plant.kill(plant.agents["press"])
+    time.sleep(1)
+    assert has_series()  # By the entry alone.
     region.unlink()
     wait_for(lambda: not has_series(), 20, "end of the series")
 

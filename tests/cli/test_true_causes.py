@@ -6,7 +6,6 @@ import time
 import urllib.request
 
 import pytest
-from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from rig import PREFIX, wait_for
 from test_gaps_in_the_record import boot_as_a_vm, ended, logged
@@ -58,7 +57,9 @@ def test_a_launched_vm_whose_region_is_deleted_has_not_stopped(plant, host, unse
         host.start_daemon()
     time.sleep(7)  # Longer than the daemon waits for a report.
     assert host.causes() == ["region_deleted"]
-    assert host.has_series()
+    plant.kill(plant.agents["press"])
+    time.sleep(1)
+    assert host.has_series()  # By the record alone.
     host.record.unlink()
     wait_for(lambda: not host.has_series(), 20, "end of the series")
     assert host.causes() == ["region_deleted"]
@@ -85,15 +86,15 @@ def test_a_vm_that_the_hook_has_released_has_stopped(plant, host):
     assert not host.has_series()
 
 
-@known_bug("deleted-region-passes-for-a-shutdown")
 def test_a_paused_vm_with_no_record_of_its_launch_has_not_stopped(plant, host):
     host.record.unlink()
     plant.agents["press"].send_signal(signal.SIGSTOP)
     plant.let_a_round_fall_due()
     host.region.unlink()
-    causes = wait_for(host.causes, 20, "line")
-    with the_bug():
-        assert causes == ["region_deleted"]
+    assert wait_for(host.causes, 20, "line") == ["region_deleted"]
+    assert host.has_series()
+    plant.kill(plant.agents["press"])
+    wait_for(lambda: not host.has_series(), 20, "end of the series")
 
 
 def test_a_lower_steering_limit_is_a_change_of_the_reference(plant):

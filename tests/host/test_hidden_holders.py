@@ -3,12 +3,15 @@
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 from prerequisites import require, require_root
-from rig import PREFIX, cotime, wait_for
+from rig import PREFIX, cotime, daemon_command, run, wait_for
 from test_lesser_users import DAEMON, as_user, hold
 from test_marking import VOID, Device
+
+CONTAINER = ["unshare", "--pid", "--mount-proc", "--kill-child"]
 
 
 @pytest.fixture
@@ -90,17 +93,43 @@ def test_a_user_who_cannot_look_everywhere_fails_once_a_region_is_lost(plant, pr
     assert result.returncode == 1 and "as root" in result.stderr
 
 
-def test_so_does_root_in_a_container_that_the_daemon_is_outside_of(plant, press):
-    def mark():
-        return subprocess.call(["unshare", "--pid", "--fork", "--mount-proc", PREFIX / "bin/cotime", "mark",
-                                "--all", "--regions", plant.regions])
+def mark_in_a_container(plant):
+    return subprocess.call([*CONTAINER, PREFIX / "bin/cotime", "mark", "--all", "--regions", plant.regions])
 
-    outside = os.readlink("/proc/self/ns/pid") == "pid:[4026531836]"
-    hold(plant, 0, mapping(press.path))
-    assert mark() == 0
-    plant.kill(plant.daemon)
+
+@pytest.mark.parametrize("daemons_place", [[], CONTAINER], ids=["outside", "in another"])
+@pytest.mark.parametrize("lost", [["guest-press"], ["guest-press", "daemon.lock"]], ids=" and ".join)
+def test_so_does_root_in_a_container(plant, daemons_place, lost):
+    require_root()
+    press = Device(plant, "press", "ivshmem")
+    press.alias.unlink()
+    daemon = plant.start(*daemons_place, *daemon_command(plant.regions, plant.folder))
+    wait_for(press.is_served, 10, "service")
+    assert mark_in_a_container(plant) == 0
+    plant.kill(daemon)
+    for name in lost:
+        (plant.regions / name).unlink()
+    assert mark_in_a_container(plant) == 1
+
+
+def test_a_loss_is_over_once_nobody_has_the_region(plant, press):
     press.path.unlink()
-    assert mark() == (1 if outside else 0)
+    wait_for(lambda: press.signal() & VOID, 10, "the daemon to see the loss")
+    assert mark_in_a_container(plant) == 1
+    press.file.close()
+    wait_for(lambda: mark_in_a_container(plant) == 0, 10, "end of the loss")
+
+
+def test_a_restarted_container_with_shared_memory_of_its_own_has_lost_nothing(plant):
+    require_root()
+    life = (f'mount -t tmpfs none {plant.regions}; "$@" & '
+            f"until [ {plant.folder}/host/timescale -nt {plant.folder}/began ]; do sleep 0.05; done; "
+            f'sleep 0.2; "$0" mark --all --regions {plant.regions}')
+    for _ in range(2):
+        (plant.folder / "began").touch()
+        time.sleep(0.05)  # A file's date is coarse.
+        run(*CONTAINER, "sh", "-c", life, PREFIX / "bin/cotime", *daemon_command(plant.regions, plant.folder),
+            timeout=30)
 
 
 @pytest.mark.parametrize("daemon_runs", [True, False])

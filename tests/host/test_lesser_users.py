@@ -10,7 +10,6 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug, the_bug
 from prerequisites import require, require_root
 from rig import PREFIX, agent_command, cotime, daemon_command, run, wait_for
 
@@ -247,11 +246,12 @@ def test_a_region_that_an_application_only_maps_is_not_removed(host):
     assert f"process {reader.pid}" in refusal.stderr
 
 
-def test_the_owner_removes_no_region_that_a_group_can_open(host):
-    provision_as_owner(host)
-    assert remove_as_owner(host) == 0
+def test_the_owner_removes_no_region_that_a_group_has_open(host):
     provision_as_owner(host, "--group", "daemon")
+    qemu = hold(host, 0, f"os.open('{host.regions}/guest-press', os.O_RDWR); os.setuid({STRANGER})")
     assert remove_as_owner(host) == 2
+    host.kill(qemu)
+    assert remove_as_owner(host) == 0
 
 
 def test_nor_one_in_which_roots_agent_reports(host):
@@ -261,12 +261,16 @@ def test_nor_one_in_which_roots_agent_reports(host):
     assert remove_as_owner(host) == 2
 
 
-@known_bug("remove-deletes-a-region-in-use")
-def test_nor_one_that_roots_idle_process_has_open(host):
+@pytest.mark.parametrize("daemon_runs", [True, False])
+def test_nor_one_that_roots_idle_process_has_open(host, daemon_runs):
     provision_as_owner(host)
-    hold(host, 0, f"os.open('{host.regions}/guest-press', os.O_RDWR)")
-    with the_bug():
-        assert remove_as_owner(host) == 2
+    if daemon_runs:
+        host.start_daemon()
+        host.wait_for_logs()
+    qemu = hold(host, 0, f"os.open('{host.regions}/guest-press', os.O_RDWR)")
+    assert remove_as_owner(host) == 2
+    host.kill(qemu)
+    assert remove_as_owner(host) == 0
 
 
 def test_a_hung_mount_holds_up_no_removal(host):

@@ -1,0 +1,96 @@
+#include "host/region_holders.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "platform/file_facts.h"
+#include "platform/lease.h"
+
+namespace cotime::host {
+namespace {
+
+// For all else that the daemon opens.
+constexpr rlim_t kSpareDescriptors = 512;
+
+rlimit limit_of_descriptors() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit;
+}
+
+// Its agent had not seen the last handle leave the files of an earlier loss.
+bool had_stragglers(const Member& member) {
+  const auto report = member.region().report.read();
+  return report && report->all_followed == HostTime::max();
+}
+
+}  // namespace
+
+void RegionHolders::make_room() {
+  rlimit limit = limit_of_descriptors();
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  const platform::Descriptor highest{
+      ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_max, kMaxGuests + kSpareDescriptors) - 1)};
+}
+
+void RegionHolders::admit(const Member& member, platform::Descriptor file) {
+  // It is back, perhaps under another name.
+  std::erase_if(lost_, [&](const Lost& lost) {
+    const auto earlier = files_.find(lost.member.serial);
+    if (!platform::is_same_file(platform::facts_of(earlier->second), platform::facts_of(file))) return false;
+    files_.erase(earlier);
+    return true;
+  });
+  if (static_cast<rlim_t>(file.get()) + kSpareDescriptors < limit_of_descriptors().rlim_cur)
+    files_[member.serial] = std::move(file);
+}
+
+void RegionHolders::restore(const Member& member) const {
+  const auto file = files_.find(member.serial);
+  file == files_.end() ? member.mapping->restore() : member.mapping->restore(file->second);
+}
+
+std::optional<bool> RegionHolders::is_held(const Member& member) const {
+  const auto file = files_.find(member.serial);
+  return file == files_.end() ? std::nullopt : platform::has_other_openers(file->second);
+}
+
+void RegionHolders::lose(const Member& member, regions::AllowList& record) {
+  const bool had_notice = member.region().host_status.signal().voided();
+  record.note_loss(*member.mapping, had_notice);
+  if (files_.contains(member.serial)) lost_.push_back({member, had_notice});
+}
+
+void RegionHolders::follow(regions::AllowList& record) {
+  for (auto lost = lost_.begin(); lost != lost_.end();) {
+    const Member member = lost->member;
+    // One that is only cut short may be opened at any moment.
+    const bool is_named = platform::is_same_file(platform::facts_of(member.mapping->path()),
+                                                 platform::facts_of(files_.at(member.serial)));
+    const std::optional<bool> held = is_named ? true : is_held(member);
+    if (held == true) {
+      ++lost;
+      continue;
+    }
+    lost = lost_.erase(lost);
+    files_.erase(member.serial);
+    if (!held.has_value()) continue;
+    const bool has_another = had_stragglers(member) || std::ranges::any_of(lost_, [&](const Lost& other) {
+                               return other.member.name == member.name;
+                             });
+    record.end_loss(*member.mapping, has_another);
+  }
+}
+
+std::set<std::string> RegionHolders::stranded() const {
+  std::set<std::string> names;
+  for (const Lost& lost : lost_) {
+    if (!lost.had_notice) names.insert(lost.member.name);
+  }
+  return names;
+}
+
+}  // namespace cotime::host

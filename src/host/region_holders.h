@@ -1,0 +1,47 @@
+// Tells whether anybody but the daemon has a region, even one that has been deleted. For that it keeps the
+// descriptor by which the daemon maps each. For the main thread only: detached threads have other
+// descriptors.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "host/port_table.h"
+#include "regions/allow_list.h"
+
+namespace cotime::host {
+
+class RegionHolders {
+ public:
+  // Call it before any thread. Each growth of a shared table of descriptors takes milliseconds.
+  static void make_room();
+
+  void admit(const Member& member, platform::Descriptor file);
+  // As Mapping::restore().
+  void restore(const Member& member) const;
+
+  // Empty if the kernel will not say.
+  [[nodiscard]] std::optional<bool> is_held(const Member& member) const;
+
+  // For a region that has left the folder. The record lists it as lost until follow() finds it free.
+  void lose(const Member& member, regions::AllowList& record);
+  void follow(regions::AllowList& record);
+
+  // The guests whose regions were deleted with no notice, and are still held.
+  [[nodiscard]] std::set<std::string> stranded() const;
+
+ private:
+  struct Lost {
+    Member member;
+    bool had_notice = false;
+  };
+
+  std::map<std::uint64_t, platform::Descriptor> files_;  // By serial.
+  std::vector<Lost> lost_;
+};
+
+}  // namespace cotime::host

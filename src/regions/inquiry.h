@@ -1,0 +1,23 @@
+// Whether any process but the daemon has a region, for a command that cannot look into them all.
+//
+// The kernel tells only a file's one opener, so while a daemon runs the question goes to it. It is an empty
+// file in the folder, into which the daemon writes its answer.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace cotime::regions {
+
+constexpr std::string_view kInquiryPrefix = "in-use-";
+
+// Empty if nobody can say.
+[[nodiscard]] std::optional<bool> is_in_use(const std::filesystem::path& folder, const std::string& guest);
+
+// For the daemon. It does nothing if the question has been withdrawn.
+void answer_inquiry(const std::filesystem::path& folder, const std::string& guest,
+                    std::optional<bool> in_use);
+
+}  // namespace cotime::regions
