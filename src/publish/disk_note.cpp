@@ -61,8 +61,8 @@ std::uint64_t cached_imprint(const fs::path& path) {
 
 }  // namespace
 
-DiskNote::DiskNote(const fs::path& folder, const std::string& guest)
-    : file_(folder.empty() ? folder : folder / "last-page"),
+DiskNote::DiskNote(const fs::path& folder, const std::string& guest, const char* file)
+    : file_(folder.empty() ? folder : folder / file),
       signature_(guest.empty() ? 0 : transport::identity_of(guest)) {}
 
 DiskNote::~DiskNote() { copy_.is_busy(overdue_ - steady_clock::now()); }

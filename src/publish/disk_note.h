@@ -16,7 +16,7 @@ namespace cotime::clock {
 class DiskNote {
  public:
   // With an empty `folder` there is no note.
-  DiskNote(const std::filesystem::path& folder, const std::string& guest);
+  DiskNote(const std::filesystem::path& folder, const std::string& guest, const char* file = "last-page");
   DiskNote(const DiskNote&) = delete;
   DiskNote& operator=(const DiskNote&) = delete;
   ~DiskNote();

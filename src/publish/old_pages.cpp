@@ -1,14 +1,11 @@
 #include "publish/old_pages.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/statfs.h>
 #include <unistd.h>
-
-#include <csignal>
 
 #include "clock/files.h"
 #include "platform/held_folder.h"
+#include "platform/lease.h"
 
 namespace cotime::clock {
 
@@ -16,8 +13,10 @@ using platform::Descriptor;
 using platform::facts_of;
 using platform::HeldFolder;
 
-OldPages::OldPages(const std::filesystem::path& page, std::uint64_t boot)
-    : page_(absolute(page)), prefix_(page.filename().string() + ".old-" + std::to_string(boot) + '-') {}
+OldPages::OldPages(const std::filesystem::path& page, std::uint64_t boot, const Sources& sources)
+    : page_(absolute(page)),
+      prefix_(page.filename().string() + ".old-" + std::to_string(boot) + '-'),
+      survivors_(page_, boot, sources) {}
 
 void OldPages::recall() {
   HeldFolder folder{page_.parent_path()};
@@ -45,11 +44,9 @@ bool OldPages::watch_page() try {
 
 const Descriptor& OldPages::watch(const Descriptor& file) {
   Descriptor& own = files_[prefix_ + std::to_string(facts_of(file).st_ino)];
-  // On an overlay, a mapping holds the file beneath, and a lease takes no notice of that.
-  struct statfs system{};
-  if (own.get() < 0 && ::fstatfs(file.get(), &system) == 0 && system.f_type != OVERLAYFS_SUPER_MAGIC)
+  if (own.get() < 0 && file.get() >= 0)
     own = Descriptor{::open(platform::path_of(file).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC)};
-  ::fcntl(own.get(), F_SETSIG, SIGURG);  // An opening during the lease would otherwise kill the agent.
+  survivors_.start_over();
   keep_names();
   return own.get() < 0 ? file : own;
 }
@@ -68,10 +65,13 @@ void OldPages::keep_names() const try {
 }
 
 bool OldPages::are_in_use() {
-  std::erase_if(files_, [this](const auto& each) {
+  survivors_.keep_note();
+  std::optional<bool> all_are_gone;
+  std::erase_if(files_, [&](const auto& each) {
     const auto& [name, file] = each;
-    if (::fcntl(file.get(), F_SETLEASE, F_WRLCK) != 0) return false;
-    ::fcntl(file.get(), F_SETLEASE, F_UNLCK);
+    const std::optional<bool> is_held = platform::has_other_openers(file);
+    if (!is_held.has_value() && !all_are_gone.has_value()) all_are_gone = survivors_.are_gone();
+    if (is_held.value_or(all_are_gone == false)) return false;
     ::unlink(HeldFolder{page_.parent_path()}.entry(page_.parent_path() / name).c_str());
     return true;
   });

@@ -1,8 +1,7 @@
 // Tells whether a handle may still be on lost files. Its next reading is not SYNCED, whenever it comes.
 //
-// A mapping keeps its file open, and the kernel grants a write lease only to a file's one opener. So no
-// reader has to help. Each lost file is linked beside the page until it is free, for the next agent. An empty
-// file stands for one that cannot be linked, and an agent that finds only that never learns of its end.
+// Each lost file is linked beside the page until a lease shows it free, for the next agent. An empty file
+// stands for one that cannot be linked. Only a search of all processes can show the end of that.
 #pragma once
 
 #include <filesystem>
@@ -10,12 +9,13 @@
 #include <string>
 
 #include "platform/descriptor.h"
+#include "publish/survivors.h"
 
 namespace cotime::clock {
 
 class OldPages {
  public:
-  OldPages(const std::filesystem::path& page, std::uint64_t boot);
+  OldPages(const std::filesystem::path& page, std::uint64_t boot, const Sources& sources);
 
   // Takes up what earlier agents of this boot were watching.
   void recall();
@@ -24,6 +24,8 @@ class OldPages {
   bool watch_page();
   // Gives the descriptor by which alone the agent may go on mapping the file. A closed one is never free.
   const platform::Descriptor& watch(const platform::Descriptor& file);
+
+  [[nodiscard]] const Survivors& survivors() const { return survivors_; }
 
   // Forgets those that nobody has open. The caller has let go of them, and they have lost their own names.
   [[nodiscard]] bool are_in_use();
@@ -34,6 +36,7 @@ class OldPages {
   std::filesystem::path page_;
   std::string prefix_;                                 // A name is this and the inode.
   std::map<std::string, platform::Descriptor> files_;  // Closed where the kernel cannot be asked.
+  Survivors survivors_;
 };
 
 }  // namespace cotime::clock

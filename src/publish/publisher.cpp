@@ -19,7 +19,7 @@ void hand_on(const Page& from, Page& to) {
 }  // namespace
 
 Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
-    : faults_(faults), owner_(page, sources), old_pages_(page, owner_.boot()) {
+    : faults_(faults), owner_(page, sources), old_pages_(page, owner_.boot(), owner_.sources()) {
   // So that a missing guard is known before it is needed.
   static_cast<void>(transport::DeadlineStore(transport::kMostAllowed));
   PageOwner::Found found = owner_.find();
@@ -77,7 +77,8 @@ void Publisher::replace(PageOwner::Found& found) {
   had_time_ = traced || recalled.value_or(true);
   presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false;
-  if (!is_watched && had_time_ && (owner_.sources().follows_an_agent || owner_.had_applications(*next)))
+  if (!is_watched && ((had_time_ && (owner_.sources().follows_an_agent || owner_.had_applications(*next))) ||
+                      old_pages_.survivors().are_possible(*next, recalled.value_or(false))))
     old_pages_.watch({});
   // Only the handles are left of the clock that a consent was given for.
   if (!reach && owner_.token() != 0 && recalled.value_or(true))

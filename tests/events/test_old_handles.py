@@ -1,14 +1,17 @@
 """What `cotime audit` says while one application is without a bound, and the agent is SYNCED."""
 
+import os
+import shutil
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 from counter_file import CounterFile
 from known_bug import known_bug, the_bug
-from prerequisites import require_root
+from prerequisites import require, require_root
 from rig import PREFIX, WITH_BINDING, wait_for
 from test_audit import SECOND, audit, good_moment, places_of
 
@@ -43,48 +46,101 @@ def lose_folder(plant):
 def wait_until_judged(place):
     def cause_now():
         now = time.time_ns()
-        return audit(now, now, *place)["stretches"][0]["cause"]
+        cause = audit(now, now, *place)["stretches"][0]["cause"]
+        return cause in (None, "old_page") and [cause]
 
-    wait_for(lambda: cause_now() in (None, "old_page"), 60, "record of the new clock")
+    return wait_for(cause_now, 60, "record of the new clock")
 
 
-@pytest.mark.parametrize("region", ["kept",
-                                    pytest.param("lost", marks=known_bug("audit-misses-a-late-follower"))])
-def test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good(plant, region):
-    plant.start_daemon()
-    plant.boot("press")
-    host = places_of(plant)[0]
-    good_moment(host)
-    read = idle_application(plant)
-    lose_folder(plant)
-    if region == "lost":
+def lose_too(plant, things):
+    if "daemon" in things:
+        plant.kill(plant.daemon)
+    if "region" in things:
         (plant.regions / "guest-press").unlink()
-    plant.boot("press")
-    wait_until_judged(("press", *host))
-    moment, synced = read()
-    assert not synced
-    verdict = audit(moment, moment, "press", *host)["verdict"]
-    with the_bug():
-        assert verdict != "good"
-    assert audit(moment, moment, "press", *host)["causes"] == {"old_page": 1}
-    plant.kill(plant.agents["press"])  # Only the operator can tell that nobody has those files any more.
-    [stand_in] = plant.folder.glob("press.clock.old-*")
-    stand_in.unlink()
-    plant.boot("press")
-    good_moment(("press", *host))
+    if "lock" in things:
+        (plant.regions / "daemon.lock").unlink()
+    if "state" in things:
+        shutil.rmtree(plant.folder / "press")
+    if "daemon" in things:
+        plant.start_daemon()
 
 
-def test_a_new_container_is_good_on_the_region_of_the_last(plant):
-    require_root()
+def has_container():
+    return os.readlink("/proc/self/ns/pid") != "pid:[4026531836]"
+
+
+@pytest.mark.parametrize("things", [
+    "", "region", "region daemon lock", "region state", "region daemon state",
+    pytest.param("region daemon lock state", marks=known_bug("audit-misses-a-late-follower"))])
+def test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good(plant, things):
+    if "state" in things:
+        require(os.geteuid() == 0 and not has_container(), "a view of every process")
     plant.start_daemon()
     plant.boot("press")
     host = "press", *places_of(plant)[0]
-    good_moment(host)
+    wait_for((plant.folder / "press/last-page").exists, 20, "note of the boot")
+    read = idle_application(plant)
     lose_folder(plant)
-    plant.start("unshare", "--pid", "--mount-proc", "--kill-child", PREFIX / "bin/cotime-guest", "--name",
-                "press", "--regions", plant.regions, "--clock", plant.clock("press"), "--state",
-                plant.folder / "press")
+    lose_too(plant, things)
+    plant.boot("press")
+    time.sleep(1)  # A handle that nobody can tell of its loss notices the silence.
+    wait_until_judged(host)
+    moment, synced = read()
+    assert not synced
+    causes = audit(moment, moment, *host)["causes"]
+    with the_bug():
+        assert causes == {"old_page": 1}
+    plant.kill(plant.agents["press"])  # The operator can say that nobody has those files any more.
+    [stand_in] = plant.folder.glob("press.clock.old-*")
+    stand_in.unlink()
+    plant.boot("press")
     good_moment(host)
+
+
+def test_root_finds_out_when_the_last_such_application_has_gone(plant):
+    require(os.geteuid() == 0 and not has_container(), "a view of every process")
+    plant.start_daemon()
+    plant.boot("press")
+    host = "press", *places_of(plant)[0]
+    idle_application(plant)
+    application = plant.processes[-1]
+    lose_folder(plant)
+    plant.boot("press")
+    time.sleep(3)
+    assert list(plant.folder.glob("press.clock.old-*"))
+    plant.kill(application)
+    good_moment(host)
+
+
+def start_in_container(plant, before="true"):
+    return plant.start("unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c",
+                       f'{before} && exec "$@"', "sh", PREFIX / "bin/cotime-guest", "--name", "press",
+                       "--regions", plant.regions, "--clock", plant.folder / "run/clock",
+                       "--state", plant.folder / "press")
+
+
+@pytest.mark.parametrize(("memory", "region", "cause"),
+                         [("own", "kept", None), ("shared", "removed", None), ("shared", "kept", "old_page")])
+def test_a_new_container_is_good_if_nobody_outside_can_have_had_its_clock(plant, memory, region, cause):
+    require_root()
+    plant.start_daemon()
+    host = "press", "--regions", plant.regions
+    for folder in plant.folder / "run", plant.regions / "run":
+        folder.mkdir()
+    mount = f"mount {'-t tmpfs none' if memory == 'own' else f'--bind {folder}'} {plant.folder}/run"
+    container = start_in_container(plant, mount)
+    wait_for(lambda: len(list(plant.folder.glob("press/last-*"))) == 2, 20, "notes of the boot")
+    good_moment(host)
+    agent = int(Path(f"/proc/{container.pid}/task/{container.pid}/children").read_text())
+    os.kill(agent, signal.SIGKILL)
+    container.wait()
+    for file in folder.iterdir():
+        file.unlink()
+    if region == "removed":
+        (plant.regions / "guest-press").unlink()
+        wait_for(lambda: "guest_stopped" in str(plant.hosts_log()), 20, "line")
+    start_in_container(plant, mount)
+    assert wait_until_judged(host) == [cause]
 
 
 @known_bug("audit-misses-an-observer-that-read-ahead")

@@ -1,0 +1,122 @@
+#include "publish/survivors.h"
+
+#include <algorithm>
+#include <fstream>
+#include <memory>
+#include <ranges>
+#include <set>
+#include <sstream>
+
+#include "platform/file_facts.h"
+#include "platform/procfs.h"
+#include "platform/scheduling.h"
+#include "regions/allow_list.h"
+#include "transport/identity.h"
+
+namespace cotime::clock {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Of the processes, for one that maps an earlier page of this guest's. It owns all that it uses.
+struct Search {
+  fs::path page;
+  fs::path region;
+
+  // A page that has been destroyed may be anybody's.
+  [[nodiscard]] bool may_be_an_old_page(const fs::path& file) const {
+    const struct stat facts = platform::cached_facts_of(file);
+    if (facts.st_ino == 0) return true;
+    if (!S_ISREG(facts.st_mode) || std::cmp_greater(facts.st_size, sizeof(Page)) ||
+        platform::is_same_file(facts, platform::facts_of(page)))
+      return false;
+    const auto copy = std::make_unique<Page>();
+    std::ifstream(file, std::ios::binary).read(reinterpret_cast<char*>(copy.get()), sizeof(Page));
+    const std::string_view named{copy->region.c_str(), sizeof(PathText)};
+    return facts.st_size != sizeof(Page) || (copy->intact() && named.starts_with(region.native() + '\0'));
+  }
+
+  // Its holder may know the folder by another path.
+  [[nodiscard]] bool is_suspect(pid_t process) const {
+    std::ifstream maps{platform::proc_folder(process) / "maps"};
+    if (!maps) return platform::is_closed_to_us(process);
+    for (std::string line; std::getline(maps, line);) {
+      if (line.ends_with(page.native() + " (deleted)")) return true;
+      std::string range;
+      std::string rights;
+      std::uint64_t offset = 0;
+      std::istringstream{line} >> range >> rights >> std::hex >> offset;
+      if (!rights.ends_with('s') || offset != 0) continue;
+      const auto size =
+          std::stoul(range.substr(range.find('-') + 1), nullptr, 16) - std::stoul(range, nullptr, 16);
+      if (size == sizeof(Page) && may_be_an_old_page(platform::proc_folder(process) / "map_files" / range))
+        return true;
+    }
+    return false;
+  }
+
+  // 0 if there is none. `first` is the likeliest.
+  [[nodiscard]] pid_t run(pid_t first) const {
+    if (first != 0 && is_suspect(first)) return first;
+    // A look takes about this long, so all the guests of a host together take about one core.
+    constexpr Nanos kOneLook = std::chrono::microseconds{100};
+    Nanos rest = kOneLook * std::ssize(platform::entries_of(region.parent_path()));
+    std::set<pid_t> seen{platform::program_id()};
+    // A holder may fork and exit before its turn.
+    for (std::size_t before = 0; std::exchange(before, seen.size()) != seen.size(); rest = {}) {
+      const auto processes = platform::processes_by_real_user();
+      for (const pid_t process : processes | std::views::values | std::views::join) {
+        if (!seen.insert(process).second) continue;
+        if (is_suspect(process)) return process;
+        platform::sleep_for(rest);
+      }
+    }
+    return 0;
+  }
+};
+
+}  // namespace
+
+Survivors::Survivors(fs::path page, std::uint64_t boot, const Sources& sources)
+    : page_(std::move(page)),
+      sources_(sources),
+      can_search_(platform::sees_every_user_of(page_.parent_path())),
+      place_(boot) {
+  if (!platform::is_in_container()) return;
+  places_.emplace(sources.state, sources.name, "last-place");
+  place_ += transport::identity_of(platform::name_of_file_system(page_.parent_path()));
+}
+
+bool Survivors::are_possible(const Files& next, bool was_set) const {
+  if (!was_set && !can_search_) return false;
+  // Every handle has a region too, and the daemon notes when the last has left a lost one.
+  if (!sources_.in_vm) {
+    const regions::ListedFiles listed{sources_.region.parent_path()};
+    const bool has_lost_one = listed.has_lost_one_of(sources_.region);
+    if (has_lost_one && can_search_) return true;
+    const bool is_new =
+        reinterpret_cast<const transport::RegionHeader*>(next.notes.region)->made_by_agent != 0 &&
+        next.claim().page == 0;
+    if (is_new && !has_lost_one && listed.complete()) return false;
+  }
+  return was_set && (!places_ || places_->lists(place_).value_or(false));
+}
+
+void Survivors::keep_note() {
+  if (places_) places_->keep(place_);
+}
+
+bool Survivors::are_gone() {
+  if (!can_search_) return false;
+  if (platform::is_ready(search_)) {
+    suspect_ = search_.get();
+    if (suspect_ == 0) return true;
+  }
+  if (!search_.valid()) {
+    search_ = platform::run_detached(
+        [search = Search{page_, sources_.region}, first = suspect_] { return search.run(first); });
+  }
+  return false;
+}
+
+}  // namespace cotime::clock
