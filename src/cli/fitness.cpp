@@ -122,6 +122,18 @@ void check_clock(std::vector<Finding>& findings, const json& measured, const std
            fmt::format("Read the {}'s log for why it ended.", lost)});
       return;
     }
+    if (guest.at("longest_silence_ns") > monitor::kRiddenOut.count()) {
+      findings.push_back({"clock", kBroken,
+                          "it was SYNCED only on its margin for " + span(guest, "longest_silence_ns") +
+                              ", in which the agent or the daemon hung, or had no CPU",
+                          "Read the logs of both. If neither hung, see the check `scheduling`."});
+      return;
+    }
+    if (!measured.value("/pause/recovered"_json_pointer, true)) {
+      findings.push_back({"clock", kBroken, "it was not SYNCED again within 3 s of its pause",
+                          "Run `cotime doctor`, and see `cotime events`."});
+      return;
+    }
     findings.push_back(
         {"clock", kOk,
          fmt::format("SYNCED throughout, with a bound of {}, and at most {}",

@@ -198,15 +198,21 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
   // A guest that shows nothing of its counter is not paused for nothing.
   if (!pause) return measured;
   Nanos paused{};
+  bool recovered = true;
   if (measured.at("guest").contains("line")) {
     paused = pause->run(watch.stop);
+    const auto due = Steady::now() + kRecovery;
     rest(watch.stop, 10 * kBetweenLooks);  // The first pairings may be from before the pause.
     keep_looking(watch.stop, kRecovery, [&] {
-      watched.add_pairing(glance_at(shared));
+      const bool is_due = Steady::now() >= due;
+      const json guest = glance_at(shared);
+      watched.add_pairing(guest);
+      if (is_due && guest.at("synced") != true) recovered = false;
       return true;
     });
   }
   measured["pause"] = watched.pause_results(paused);
+  measured["pause"]["recovered"] = recovered;
   measured["pause"]["declared_marked"] = glance_at(shared).value("pauses_vouched_by", "") == "operator";
   return measured;
 }

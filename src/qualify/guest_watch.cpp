@@ -16,6 +16,19 @@ json spread_of(std::vector<std::int64_t> values) {
   return {{"least_ns", values.front()}, {"median_ns", values[values.size() / 2]}, {"most_ns", values.back()}};
 }
 
+// How much longer than a period the guest has done without an exchange, by two reports in a row. In a guest,
+// a look waits for as long as the agent does, so only the rounds that are missing afterwards show that.
+double silence_ns(const json& before, const json& guest) {
+  const auto growth = [&](const char* key) {
+    const double now = guest.at(key);
+    return now - before.value(key, now);
+  };
+  const double period = guest.at("period_ns");
+  return std::max(guest.at("since_last_sample_ns").get<double>(),
+                  growth("time_ns") - growth("rounds") * period) -
+         period;
+}
+
 }  // namespace
 
 void GuestWatch::add(const json& guest) {
@@ -29,6 +42,7 @@ void GuestWatch::add(const json& guest) {
   if (!reporting) return;
   for (const char* key : {"overdue_ns", "unserved_ns"})
     longest_[key] = std::max(longest_.value(key, std::int64_t{0}), guest.value(key, std::int64_t{0}));
+  silence_ns_ = std::max(silence_ns_, silence_ns(last_, guest));
   for (const Path path : kPaths) {
     const json::json_pointer place("/paths/" + std::string(name(path)));
     const json& facts = guest.at(place);
@@ -56,6 +70,7 @@ json GuestWatch::results() const {
   json results{{"ever_synced", synced_ > 0},
                {"lapses", lapses_},
                {"longest", longest_},
+               {"longest_silence_ns", silence_ns_},
                {"round_trips", json::object()}};
   for (const Path path : kPaths) {
     if (!round_trips_[path].empty())

@@ -29,6 +29,7 @@ class GuestWatch {
   nlohmann::json longest_ = nlohmann::json::object();  // Of the waits for a CPU, on either side.
   nlohmann::json identities_ = nlohmann::json::object();
   std::string lost_;
+  double silence_ns_ = 0;
   std::size_t synced_ = 0;
   // Looks that did not find it SYNCED, or found a dropout counted.
   std::size_t lapses_ = 0;

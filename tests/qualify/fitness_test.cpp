@@ -27,6 +27,9 @@ class FitnessTest : public testing::Test {
         41'000 * seconds + 1000 * wander_ppm * 40 / (2 * M_PI) * std::sin(2 * M_PI * seconds / 40);
     records::GuestReport report = synced_report();
     report.round_trip = report.paths.lane.round_trip = 400ns;
+    report.time = HostTime{time};
+    report.period = 125ms;
+    report.rounds = static_cast<std::uint64_t>((time - (time > 10s ? hang : 0s)) / report.period);
     report.paths.lane.exchanges = static_cast<std::uint64_t>(time / 1ms);
     report.paired_host = HostTime{time} + Nanos{std::uniform_int_distribution<int>(-190, 190)(random)};
     report.paired_counter = RawTime{time + Nanos{std::llround(gain_ns)} + (time > 21s ? shift : 0s)};
@@ -35,7 +38,8 @@ class FitnessTest : public testing::Test {
 
   json measure() {
     qualify::GuestWatch watched;
-    for (Nanos time = 1s; time <= 21s; time += 125ms) watched.add(look_at(time));
+    for (Nanos time = 1s; time <= 21s; time += 125ms + (time == 10s ? unseen : 0s))
+      watched.add(look_at(time));
     for (Nanos time = 23s; time < 26s; time += 125ms) watched.add_pairing(look_at(time));
     json survey = look_at(21s);
     survey["side"] = "guest";
@@ -62,6 +66,8 @@ class FitnessTest : public testing::Test {
   std::minstd_rand random{1};
   double wander_ppm = 0;
   Nanos shift{};
+  Nanos unseen{};  // This and the agent's hang begin after 10 s.
+  Nanos hang{};
 };
 
 TEST_F(FitnessTest, ACounterOnTheHostsCrystalEarnsThePassButOnlyUnderKvm) {
@@ -101,6 +107,13 @@ TEST_F(FitnessTest, ACounterThatFreezesOrSlipsInAPauseIsRefuted) {
   }
 }
 
+TEST_F(FitnessTest, ALookThatWaitedFailsOnlyIfTheAgentMissedItsRoundsMeanwhile) {
+  unseen = 2s;
+  EXPECT_THAT(broken(measure()), IsEmpty());
+  hang = 2s;
+  EXPECT_THAT(broken(measure()), ElementsAre("clock"));
+}
+
 TEST_F(FitnessTest, EachUnfitMeasurementFailsItsOwnCheckAndEarnsNoPass) {
   const std::vector<std::pair<std::string, json>> cases{
       {"tsc", {{"clock_sources", {{"tsc_withdrawn", true}}}}},
@@ -108,6 +121,7 @@ TEST_F(FitnessTest, EachUnfitMeasurementFailsItsOwnCheckAndEarnsNoPass) {
       {"reference", {{"reference_read_ns", 1400}}},
       {"mapping", {{"mapping", {{"load_ns", 110}, {"ordinary_load_ns", 0.5}}}}},
       {"ptp_kvm", {{"ptp_kvm", {{"offset_ns", -4000}, {"resolution_ns", 600}, {"bound_ns", 900}}}}},
+      {"clock", {{"pause", {{"recovered", false}}}}},
       {"clock", {{"trial_failure", "no such CPU"}}}};
   for (const auto& [link, change] : cases) {
     json measured = measure();

@@ -1,13 +1,14 @@
 """`cotime qualify` passes only what it has seen."""
 
 import json
+import signal
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from rig import PREFIX, cotime, run, wait_for
-from test_qualify import health
+from test_qualify import health, qualify
 
 
 def watch(plant, seconds):
@@ -40,8 +41,7 @@ def test_an_agent_that_dies_in_the_watch_gets_at_least_a_warning(plant):
     assert {verdict for link, verdict in verdicts.items() if link != "cpus"} & {"warning", "BROKEN"}
 
 
-@pytest.mark.parametrize("program", ["daemon", "agent"])
-def test_a_program_that_is_lost_fails_the_watch_though_it_comes_back(plant, program):
+def begin_a_watch_with_margin(plant):
     plant.start_daemon()
     plant.boot("press")
     wait_for(lambda: plant.in_guest("press", "status")["holdover_margin_ns"] > 4e9, 30, "margin")
@@ -49,10 +49,35 @@ def test_a_program_that_is_lost_fails_the_watch_though_it_comes_back(plant, prog
     # It maps the region as its watch begins.
     wait_for(lambda: "guest-press" in Path(f"/proc/{tool.pid}/maps").read_text(), 60, "watch")
     time.sleep(0.5)
+    return tool
+
+
+@pytest.mark.parametrize("program", ["daemon", "agent"])
+def test_a_program_that_is_lost_fails_the_watch_though_it_comes_back(plant, program):
+    tool = begin_a_watch_with_margin(plant)
     plant.kill(plant.daemon if program == "daemon" else plant.agents["press"])
     time.sleep(0.5)
     plant.start_daemon() if program == "daemon" else plant.start_agent("press")
     assert health(json.loads(tool.communicate()[0]))["clock"] == "BROKEN"
+
+
+@pytest.mark.parametrize("program", ["daemon", "agent"])
+def test_so_does_one_that_hangs_for_a_while(plant, program):
+    tool = begin_a_watch_with_margin(plant)
+    hanging = plant.daemon if program == "daemon" else plant.agents["press"]
+    hanging.send_signal(signal.SIGSTOP)
+    time.sleep(1.5)
+    hanging.send_signal(signal.SIGCONT)
+    assert health(json.loads(tool.communicate()[0]))["clock"] == "BROKEN"
+
+
+def test_a_guest_that_its_pause_leaves_in_holdover_fails(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    agent, daemon = plant.agents["press"].pid, plant.daemon.pid
+    report = qualify("--regions", plant.regions, "--guest", "press", "--pause", f"kill -STOP {agent}",
+                     "--resume", f"kill -STOP {daemon}; kill -CONT {agent}", expect=1)
+    assert health(report)["clock"] == "BROKEN"
 
 
 def test_cpus_that_cannot_be_listed_are_not_taken_for_one():
