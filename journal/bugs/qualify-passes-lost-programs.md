@@ -10,4 +10,12 @@
 
 **Where else.** In a guest, a lost agent already ended the watch. A daemon that stops serving for a while now fails it too.
 
-**Test.** `test_a_program_that_is_lost_fails_the_watch_though_it_comes_back`, in tests/qualify/test_verdicts.py.
+**What the fix missed.** Its tester stopped either program for those 4 s, and the same process came back. Now `clock` also fails if an exchange was over 0.4 s late, whatever the cause.
+In a guest the tool's own look waits for a hung agent, and so never sees it late. It counts the rounds between two reports, which also keeps a tool that was itself held up from blaming the guest.
+A guest that was not SYNCED again after the tool's pause could pass too, and no longer does.
+
+That tester also noted that the tool runs on CPUs outside its affinity. That is [meant](qualify-skips-isolated-cores.md), and the guide says so. A cpuset does keep it off.
+
+**Tests.** Those in tests/qualify/test_verdicts.py, and `ALookThatWaitedFailsOnlyIfTheAgentMissedItsRoundsMeanwhile`.
+
+**Cost.** A host that keeps either program from a CPU for over 0.4 s fails, where it got a warning.

@@ -8,7 +8,10 @@
 
 **Fix.** The hook describes the blank too. The region's own pages stay zero, so no guest trusts them.
 
-**Where else.** QEMU makes a blank of its own if the hook is missing or broken, and nothing of ours can describe that. The guest cannot probe again either, since unbinding the driver flushes, which never ends after a restore.
-`cotime vms` says that no agent has used that VM's region, and the agent's refusal now asks for a reboot.
+**Where else.** QEMU makes a blank of its own if the hook is missing or broken, as the tester of this fix showed. The guest cannot probe again, since unbinding the driver flushes, which never ends after a restore. We took that for the end of it, and asked for a reboot.
+But the plain disk that the kernel has made can be mapped directly, which is how a real-time guest gets its region. So `mount-region` now takes any pmem disk that has the description by now. While the device is blank it fails, so that each try of the agent runs it again.
+Having the hook's script write the description would not help where the script is missing too, as on a host with no package.
 
-**Test.** `Hook.ABlankPmemDeviceIsDescribedAsARegionIs`.
+**Tests.** `Hook.ABlankPmemDeviceIsDescribedAsARegionIs`, and tests/packaging/test_blank_start.py on both kernels.
+
+**Cost.** The agent's tries are 6 s apart, so that guest's first bound can take longer than 3 s. Until it reboots, it shares the [limits of a restored real-time guest](restored-real-time-guest-hangs-at-its-end.md), as it did before.

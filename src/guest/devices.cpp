@@ -109,8 +109,7 @@ fs::path find_region(const fs::path& root) {
   if (pmem.empty() && !qemu_devices(root, kVirtioPmem).empty()) {
     throw std::runtime_error(
         "this VM has a virtio-pmem device, but neither a /dev/dax of cotime's nor /dev/cotime-region. Either "
-        "the VM booted with no region: see `cotime vms` on the host, and reboot once that shows one. Or the "
-        "kernel lacks a module: it needs "
+        "the VM has no region: see `cotime vms` on the host. Or the kernel lacks a module: it needs "
         "virtio_pmem and nd_pmem, and dax_pmem with device_dax or else ext4. See `journalctl -u "
         "cotime-region`");
   }

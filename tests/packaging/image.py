@@ -45,10 +45,9 @@ class Image:
         self.add_kernel(kernel)
         if packages:
             self.merge(extract_packages(folder / "packages", *packages))
-        if kernel == REAL_TIME_KERNEL:  # For mount-region. Busybox has its other tools.
-            self.copy("usr/bin/flock")
-            if packages:
-                self.copy("usr/share/cotime/region.img", source=folder / "packages")
+        self.copy("usr/bin/flock")  # For mount-region. Busybox has its other tools.
+        if "cotime-guest" in packages:
+            self.copy("usr/share/cotime/region.img", source=folder / "packages")
         shutil.copy(WITNESS, self.root / "usr/bin")
         for name, text in FILES.items():
             self.write(name, text)

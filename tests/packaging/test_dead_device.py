@@ -13,13 +13,15 @@ UNWANTED = "/sys/bus/pci/devices/0000:00:1f.3"
 class Guest:
     """Unless `arguments` ask for it, its agent is not started at boot, as if the package came later."""
 
-    def __init__(self, power_on, shared, kernel, arguments="", units=None):
+    def __init__(self, power_on, shared, kernel, arguments="", units=None, broken_hook=False):
         self.host = power_on("one", days=1)
         image = Image(shared / "image", kernel=kernel)
         for name, text in (units or {}).items():
             image.write(f"etc/systemd/system/{name}", text)
         self.host.define_linux("press", image.pack(), None, arguments)
         self.host.cotime("attach", "press")
+        if broken_hook:
+            self.host.run("mount", "--bind", "/dev/null", "/usr/bin/cotime")
         self.shell = self.host.boot("press")
 
     def state(self):
