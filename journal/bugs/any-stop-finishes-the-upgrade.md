@@ -13,6 +13,12 @@ Having `state-folder` kill the agent would have cured one caller, and left `OOMP
 
 **What the fix broke.** Its tester found that a removal no longer took the link away, so a fresh installation ran 0.5.0. And the command did nothing once the link was gone, so a killed one could not be repeated. `prerm` removes the links now, and the command always restarts.
 
-**Test.** `test_every_application_gets_the_kept_release_until_the_command_that_finishes`, in tests/packaging/test_guide_steps.py.
+**What else it broke.** An operator who followed 0.6.0's guide stopped the applications, restarted the unit, and stayed on 0.5.0. With `members` set, that restart or any crash left no agent at all.
 
-**Cost.** An operator who follows 0.6.0's guide and restarts the unit stays on 0.5.0. dpkg and the tool both name the command.
+**Second fix.** The harm of a stop was that running applications lost their bound, and 0.6.0's step begins by stopping them. So a stop finishes again if somebody asked for it and no process but cotime's own maps its library, page or region.
+`state-folder` notes its own restart, which never finishes, and the rule for needrestart is back. A container with its own copy of the earlier library may be down at that moment, which is why no restart of cotime's own counts.
+The kept agent is shown a copy of the settings without `members`. Finishing whenever it refuses was the other option, but then a crash would strand the applications.
+
+**Tests.** `test_every_application_gets_the_kept_release_until_the_command_that_finishes`, in tests/packaging/test_guide_steps.py, and test_finishing_restart.py beside it.
+
+**Cost.** While 0.5.0 is kept, each start of the unit runs two more short commands, and each stop reads every process's mappings.

@@ -11,4 +11,8 @@ Between the boot and that second installation the packages are mixed, and dpkg s
 
 **Where else.** A package that was forgotten, and upgraded after the finish, made the link again for the same reason.
 
-**Test.** `test_an_installation_that_a_reboot_has_interrupted_keeps_no_mixed_release`, in tests/packaging/test_guide_steps.py.
+**What the fix missed.** Its tester let the power go after only `python3-cotime`. The second installation then kept the new module beside the old agent.
+Asking all four packages would keep nothing, and so take the bound from the applications that had started since the boot. Instead the first copy is flushed before dpkg replaces a file, and outlasts reboots until the agent's package is configured.
+An installation of 0.6.0 that was cut short has left no such copy. Python programs then start again once the upgrade is finished.
+
+**Tests.** `test_an_installation_that_a_reboot_has_interrupted_keeps_no_mixed_release`, in tests/packaging/test_guide_steps.py, and the second of test_unfinished_upgrades.py.

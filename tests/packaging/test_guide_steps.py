@@ -28,6 +28,7 @@ def write(vm, path, *lines):
 def reboot(vm):
     """The image is in memory and would not outlast a reboot, so this does what one does."""
     vm.sh("systemctl stop cotime-guest; rm -r /run/cotime /run/cotime-kept /run/systemd/system/cotime*; "
+          "systemd-tmpfiles --remove --boot cotime-kept.conf; "
           "systemctl daemon-reload; systemctl start cotime-guest")
 
 
@@ -53,34 +54,39 @@ def vm(image, regions, start, tmp_path):
     return vm
 
 
-def test_every_application_gets_the_kept_release_until_the_command_that_finishes(vm):
-    def releases():
-        await_bound(vm)
-        return {vm.sh(f"{way} 2>&1").split()[-1] for way in (
-            "python3 /etc/application.py",
-            "LD_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu python3 /etc/application.py",
-            "systemctl start sandboxed; cat /tmp/sandboxed")}
-
+def releases_that_applications_get(vm):
+    """Each is "old", or for this release "True"."""
     write(vm, f"{UNITS}/sandboxed.service", "[Service]", "Type=oneshot",
           "ExecStartPre=cotime now", "ExecStart=python3 /etc/application.py",
           "StandardOutput=truncate:/tmp/sandboxed",
           "TemporaryFileSystem=/run", "BindPaths=/run/cotime")
+    await_bound(vm)
+    return {vm.sh(f"{way} 2>&1").split()[-1] for way in (
+        "python3 /etc/application.py",
+        "LD_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu python3 /etc/application.py",
+        "systemctl start sandboxed; cat /tmp/sandboxed")}
+
+
+def begin_upgrade(vm):
     install(vm, "old")
     await_bound(vm)
     install(vm, "new")
-    # As if 0.6.0 had begun the upgrade.
-    vm.sh("echo 'ExecStop=+/bin/rm /run/cotime-kept' >>/run/systemd/system/cotime-guest.service.d/kept.conf; "
-          + CONFIGURE_AFTER_0_6_0)
-    vm.sh("rm /run/cotime/kept")  # As the loss of that folder does.
-    vm.sh("systemctl try-restart cotime-guest")  # As state-folder does when a disk has come.
-    assert releases() == {"old"}
 
-    write(vm, "/etc/cotime/guest.conf.d/new.toml", 'members = "nogroup"')
+
+def test_every_application_gets_the_kept_release_until_the_command_that_finishes(vm):
+    begin_upgrade(vm)
+    vm.sh("rm /run/cotime/kept")  # As the loss of that folder does.
+    write(vm, "/etc/lasting.py", APPLICATION, "import time; open('/run/opened', 'w').close(); time.sleep(999)")
+    vm.sh("mkfifo /run/opened; python3 /etc/lasting.py >/dev/null 2>&1 &")
+    vm.sh("cat /run/opened; systemctl restart cotime-guest")
+    assert releases_that_applications_get(vm) == {"old"}
+
+    write(vm, "/etc/cotime/guest.conf.d/wrong.toml", "misspelt = 1")
     vm.sh(CRASH)
-    wait_for(lambda: "members" in vm.sh("journalctl -u cotime-guest"), 60, "refusal of the earlier agent")
+    wait_for(lambda: "misspelt" in vm.sh("journalctl -u cotime-guest"), 60, "refusal of the earlier agent")
     vm.sh("rm /run/cotime-kept")  # As if a first try had been killed.
-    vm.sh("/usr/libexec/cotime/finish-upgrade")
-    assert releases() == {"True"}
+    vm.sh("systemctl stop cotime-guest; rm /etc/cotime/*/wrong.toml; /usr/libexec/cotime/finish-upgrade")
+    assert releases_that_applications_get(vm) == {"True"}
 
 
 def test_an_installation_that_a_reboot_has_interrupted_keeps_no_mixed_release(vm):

@@ -26,7 +26,7 @@ TOOLS = ("dpkg", "dpkg-deb", "dpkg-query", "dpkg-split", "dpkg-trigger", "deb-sy
 LIST_MODULES = "import cotime, sys; print(*(vars(each).get('__file__') for each in sys.modules.values()))"
 
 
-def image_with_dpkg(folder, names, kernel=STOCK_KERNEL):
+def image_with_dpkg(folder, names, kernel=STOCK_KERNEL, releases=RELEASES):
     image = Image(folder, packages=(), kernel=kernel)
     image.copy(*(f"usr/bin/{name}" for name in TOOLS),
                "sbin/ldconfig", "etc/ld.so.conf", "etc/ld.so.conf.d", "usr/share/dpkg",
@@ -36,7 +36,7 @@ def image_with_dpkg(folder, names, kernel=STOCK_KERNEL):
         files = run("/usr/bin/python3", "-c", LIST_MODULES, env=WITH_BINDING).stdout.split()
         image.copy("usr/bin/python3", *(file[1:].replace("encodings/__init__.py", "encodings")
                                         for file in files if file.startswith("/usr/lib/python3.")))
-    for release, packages in RELEASES.items():
+    for release, packages in releases.items():
         # The libraries that apt would bring are those that the unpacked programs link to.
         unpacked = extract_packages(image.root / "usr/unpacked", *PACKAGE_NAMES, packages=packages)
         image.add_libraries()
