@@ -17,4 +17,5 @@ An upgrade did keep every word for the present timescale, and so [brought used o
 **Closed** for a guest that waits under 0.5.0's agent: the new one [reads the consent from that page](../consent.md#a-file-of-its-own). See `test_an_upgrade_keeps_a_consent_that_was_given_in_the_guest`.
 
 **Closed** too for one that the old agent could not yet know that it needed. We had thought that it looks like a used one. But a clock that has just been set has a bound, if anybody vouches for it, and one that waits for the daemon after a marker has none.
-So a consent also counts if that agent's last report is vouched for and has no bound. In a guest that nobody vouches for, the two still look alike, and the consent ends. See `test_an_upgrade_keeps_a_consent_whose_need_the_old_agent_could_not_yet_tell`.
+So a consent also counts if that agent's last report is vouched for and has no bound. A guest that nobody vouches for never has a bound, so there it goes by the span of the evidence, which a marker sets to 0 and a step back leaves.
+Evidence of one lone exchange has no span either. To pass for that, a used consent needs the daemon to die just after that exchange, and the upgrade to come before the old agent has cleared the word. See `test_an_upgrade_keeps_a_consent_whose_need_the_old_agent_could_not_yet_tell`.

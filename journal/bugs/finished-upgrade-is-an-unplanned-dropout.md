@@ -6,6 +6,7 @@
 
 **Cause.** The new agent ends the earlier page and inherits no model from it. Its statistics find a report that was SYNCED and no clock, which is just what a lost page leaves.
 
-**Open.** No fix has been tried. The dropout is real, so it needs a planned cause. A new one would be unknown to earlier daemons and alert rules, and `marker` would name something that did not happen.
+**Fix.** If the inherited report is of 0.5.0's agent, the cause is `marker`, which the manual now gives that meaning too. A new cause would be unknown to earlier daemons and alert rules, and so page all the same.
+As after any marker, a guest that is not back within 3 s gets a second cause. If the old agent's margin had already run out, it is still `agent_down`.
 
-**Test.** `test_an_upgrade_is_not_booked_as_a_lost_page`, in tests/packaging/test_mixed_consent.py, is expected to fail.
+**Test.** `test_an_upgrade_is_a_planned_dropout`, in tests/packaging/test_mixed_consent.py.

@@ -8,4 +8,8 @@
 
 **What was tried.** At first the new daemon took every bound away. Each such upgrade was then a dropout of all guests, and a critical page, which broke a promise in plain use to keep one in a rare chain.
 
+**Why nothing finer is possible.** That record pairs the reference with `CLOCK_BOOTTIME`, which the host's time daemon steers. Nothing that 0.6.0 leaves on the host says how far it had been steered by then.
+So a device that steps ahead by some amount in the outage, and a system clock that is slewed back by as much, leave the same record and the same offset now. The second is plain use. A slew of `tai` moves both clocks of the pair alike, and leaves no trace at all.
+The new daemon can therefore only doubt every upgrade, or none. Each agent does have its own evidence, and uses it at its next exchange.
+
 **Test.** `test_an_upgrade_sees_a_small_step_of_a_ptp_device` in tests/utc/test_restarts.py, expected to fail.

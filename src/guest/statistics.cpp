@@ -196,9 +196,12 @@ void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
     report_.unbooked += std::max(by_counter - counted_until, Nanos::zero());
   }
   if (ever_synced_ && known_until != HostTime{}) report_.outside_synced += now - left;
-  if (was_synced)
-    begin_dropout(left < now ? Cause::kAgentDown : Cause::kLostPage,
-                  same_timescale ? std::min(last.time, now) : now);
+  if (!was_synced) return;
+  // The operator who finishes an upgrade from 0.5.0 ends that page, which is as planned as a marker.
+  const bool planned = left >= now && inherited_ && inherited_->consent_keeper != inherited_->agent_id;
+  if (planned) since_marker_ = {};
+  const Cause unplanned = left < now ? Cause::kAgentDown : Cause::kLostPage;
+  begin_dropout(planned ? Cause::kMarker : unplanned, same_timescale ? std::min(last.time, now) : now);
 }
 
 void Statistics::count_round(const clock::ClockModel& before, clock::ClockModel next,

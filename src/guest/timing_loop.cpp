@@ -44,7 +44,8 @@ void take_over_consent(transport::GuestRegion& region, clock::Publisher& writer)
   const auto last = region.report.read();
   if (!last || last->consent_keeper == last->agent_id) return;
   region.consent.store({});  // It never clears this, so the host's word alone decides.
-  const bool could_not_tell = last->error == kUnbounded && is_vouched(last->vouching.pauses);
+  const bool could_not_tell =
+      is_vouched(last->vouching.pauses) ? last->error == kUnbounded : last->sync.evidence_span == Nanos{};
   if (last->sync.needs_new_epoch == 0 && !could_not_tell) {
     region.host_status.consented_timescale.store(0, std::memory_order_relaxed);
   } else if (last->epoch == writer.earlier_consent()) {

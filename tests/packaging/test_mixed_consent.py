@@ -12,7 +12,6 @@ import pytest
 from ailing_disk import hung, own_mounts  # noqa: F401
 from counter_file import CounterFile
 from image import PACKAGE_NAMES
-from known_bug import known_bug, the_bug
 from releases import RELEASES, needs_old_packages
 from rig import LIBRARIES, PREFIX, extract_packages, run, wait_for
 
@@ -29,15 +28,18 @@ def programs(tmp_path_factory):
 
 
 class Guest:
-    def __init__(self, plant, programs, *releases):
+    def __init__(self, plant, programs, *releases, vouched=True):
         self.plant, self.programs, self.agent, self.release = plant, programs, None, None
         plant.start_daemon()
         plant.boot("bystander")
         self.counter = CounterFile(plant.folder / "counter", plant.clock("bystander"))
         self.counter.jump(1000 * SECOND)
+        if not vouched:
+            self.counter.flags.remove("--pauses-are-marked")
+        best = "SYNCED" if vouched else "HOLDOVER"
         for release in releases:
             self.run_agent(release)
-            wait_for(lambda: self.status()["status"] == "SYNCED", 20, "SYNCED")
+            wait_for(lambda: self.status()["status"] == best, 20, best)
 
     def ask(self, command):
         """With the tool of the agent's own release. Empty if that says nothing."""
@@ -119,8 +121,9 @@ def test_the_command_ends_a_consent_that_the_old_agent_has_used(plant, programs)
     assert not guest.steps_back_when_the_daemon_returns()
 
 
-def test_an_upgrade_does_not_bring_back_a_consent_that_was_used(plant, programs):
-    guest = Guest(plant, programs, "old")
+@pytest.mark.parametrize("vouched", [True, False])
+def test_an_upgrade_does_not_bring_back_a_consent_that_was_used(plant, programs, vouched):
+    guest = Guest(plant, programs, "old", vouched=vouched)
     guest.wait_in_an_outage()
     guest.consent("old", expect=0)
     guest.run_agent("new")
@@ -136,9 +139,10 @@ def test_an_upgrade_keeps_the_consent_of_a_guest_that_waits(plant, programs):
     assert guest.steps_back_when_the_daemon_returns()
 
 
-@pytest.mark.parametrize("in_guest", [False, True])
-def test_an_upgrade_keeps_a_consent_whose_need_the_old_agent_could_not_yet_tell(plant, programs, in_guest):
-    guest = Guest(plant, programs, "old")
+@pytest.mark.parametrize("in_guest, vouched", [(False, True), (True, True), (False, False), (True, False)])
+def test_an_upgrade_keeps_a_consent_whose_need_the_old_agent_could_not_yet_tell(
+        plant, programs, in_guest, vouched):
+    guest = Guest(plant, programs, "old", vouched=vouched)
     plant.kill(plant.daemon)
     guest.counter.jump(1000 * SECOND)
     guest.await_rounds()
@@ -159,11 +163,9 @@ def test_an_upgrade_goes_on_from_where_the_old_readers_have_got(plant, programs)
     assert 0 <= guest.ask("now")["time_ns"] - before < 50 * SECOND
 
 
-@known_bug("finished-upgrade-is-an-unplanned-dropout")
-def test_an_upgrade_is_not_booked_as_a_lost_page(plant, programs):
+def test_an_upgrade_is_a_planned_dropout(plant, programs):
     status = Guest(plant, programs, "old", "new").status()
-    with the_bug():
-        assert status["dropouts"] == status["dropouts_by_cause"]["marker"], "the only planned cause"
+    assert {cause: count for cause, count in status["dropouts_by_cause"].items() if count} == {"marker": 1}
 
 
 def with_a_standing_consent(plant, programs):
