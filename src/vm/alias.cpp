@@ -2,13 +2,17 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <future>
 
 #include "base/errors.h"
 #include "base/random.h"
 #include "platform/file_facts.h"
+#include "platform/procfs.h"
 
 namespace cotime::vm {
 namespace {
@@ -60,6 +64,26 @@ void point_alias(const fs::path& file, const fs::path& alias) {
   const fs::path draft = name_beside(alias);
   fs::create_symlink(file, draft);
   put_in_place(draft, alias);
+}
+
+bool confine_alias(const platform::Descriptor& file, const fs::path& alias, pid_t process) {
+  const auto mounts = platform::Descriptor::open(platform::proc_folder(process) / "ns/mnt", O_RDONLY);
+  if (platform::is_same_file(platform::facts_of(mounts), platform::facts_of("/proc/self/ns/mnt")))
+    return false;
+  const platform::Descriptor tree{
+      ::open_tree(file.get(), "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH)};
+  if (tree.get() < 0) throw_errno("cannot mount " + alias.string());
+  const fs::path draft = name_beside(alias);
+  static_cast<void>(platform::Descriptor::open(draft, O_CREAT | O_EXCL, 0));
+  put_in_place(draft, alias);
+  // Only a thread of its own goes there. A slave passes no mount back.
+  std::async(std::launch::async, [&] {
+    if (::unshare(CLONE_FS) != 0 || ::setns(mounts.get(), CLONE_NEWNS) != 0 ||
+        ::mount(nullptr, alias.parent_path().c_str(), nullptr, MS_SLAVE, nullptr) != 0 ||
+        ::move_mount(tree.get(), "", AT_FDCWD, alias.c_str(), MOVE_MOUNT_F_EMPTY_PATH) != 0)
+      throw_errno("cannot keep " + alias.string() + " for QEMU");
+  }).get();
+  return true;
 }
 
 void clear_alias(const fs::path& alias) {

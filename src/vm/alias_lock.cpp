@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "platform/machine.h"
@@ -38,10 +39,20 @@ void lock_alias(const Places& places, const fs::path& alias, const std::string& 
     platform::sleep_for(std::chrono::milliseconds{20});
 }
 
-void unlock_alias(const Places& places, const fs::path& alias, const std::string& uuid) {
+void unlock_alias(const Places& places, const fs::path& alias, const std::string& uuid,
+                  const std::function<bool()>& confine) {
   if (platform::first_word_of(lock_path(places, alias)) != uuid) return;
-  clear_alias(alias);
+  if (!confine || !confine()) clear_alias(alias);
   fs::remove(lock_path(places, alias));
+}
+
+void clear_unused_alias(const Places& places, const fs::path& alias) {
+  const regions::FolderLock turn(places.running());
+  const auto has_it = [&](const auto& launch) { return launch.second.alias == alias; };
+  std::error_code absent;
+  if (!turn.timed_out() && fs::file_size(alias, absent) == 0 && !fs::exists(lock_path(places, alias)) &&
+      std::ranges::none_of(launches_by_uuid(places), has_it))
+    clear_alias(alias);
 }
 
 }  // namespace cotime::vm

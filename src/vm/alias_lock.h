@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "vm/places.h"
@@ -16,7 +17,11 @@ namespace cotime::vm {
 void lock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid,
                 std::int64_t daemon);
 
-// If this VM has the lock: deletes the alias, and lets go.
-void unlock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid);
+// If this VM has the lock: deletes the alias, unless `confine` keeps it for this VM alone, and lets go.
+void unlock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid,
+                  const std::function<bool()>& confine = {});
+
+// Deletes the empty file that confine_alias() has left, once no running VM has that name for its device.
+void clear_unused_alias(const Places& places, const std::filesystem::path& alias);
 
 }  // namespace cotime::vm

@@ -109,6 +109,7 @@ class Launcher {
 
   // QEMU has the file open. Without the name, no other QEMU can open it.
   void started() const {
+    if (devices_.carrier == regions::Carrier::kIvshmem) attempt([&] { leave_alias_to_qemu(); });
     remove_alias();
     attempt([&] {
       auto record = launch_of(uuid_, places_);
@@ -120,7 +121,9 @@ class Launcher {
 
   void release() const {
     remove_alias();
+    const auto record = launch_of(uuid_, places_);
     attempt([&] { end_launch(uuid_); });
+    if (record) attempt([&] { clear_unused_alias(places_, record->alias); });
     attempt([&] { fs::remove(resume_note()); });
     attempt([&] { remove_provisioned(); });  // The hook may not have seen the VM start.
   }
@@ -166,6 +169,17 @@ class Launcher {
   }
 
   [[nodiscard]] fs::path blank() const { return places_.lasting() / ("blank-" + uuid_); }
+
+  // It opens the name again if the device is unplugged and plugged in, for which libvirt runs no hook.
+  void leave_alias_to_qemu() const {
+    pid_t qemu = 0;
+    std::ifstream{places_.root / "run/libvirt/qemu" / (definition_.name() + ".pid")} >> qemu;
+    const auto record = launch_of(uuid_, places_);
+    if (qemu == 0 || !record || record->guest.empty()) return;
+    const auto file = regions::open_entry(record->region, platform::Access::kRead);
+    if (platform::id_of(platform::facts_of(file)) != record->file()) return;
+    unlock_alias(places_, devices_.region, uuid_, [&] { return confine_alias(file, devices_.region, qemu); });
+  }
 
   void remove_alias() const {
     attempt([&] {

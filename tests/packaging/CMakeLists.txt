@@ -27,16 +27,19 @@ cotime_pytest(upgrade live)
 
 cotime_pytest(host_boot long PROCESSORS 1 FIXTURES_REQUIRED packages)
 foreach(name IN ITEMS packages units unit_bugs libvirt definitions dead_device other_devices
-    real_time_limits)
+    real_time_limits blank_start replugging)
   cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages)
 endforeach()
 # These judge SYNCED in a VM.
 foreach(name IN ITEMS carriers moves real_time vcpus release_upgrade kept_release operator)
   cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages)
 endforeach()
-cotime_pytest(guide_steps long PROCESSORS 2 FIXTURES_REQUIRED packages)
-set_property(TEST packaging_release_upgrade packaging_kept_release packaging_guide_steps
-  APPEND PROPERTY FIXTURES_REQUIRED old_packages)
+foreach(name IN ITEMS guide_steps finishing_restart unfinished_upgrades)
+  cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages COST 1500)
+  set_property(TEST packaging_${name} APPEND PROPERTY FIXTURES_REQUIRED old_packages)
+endforeach()
+set_property(TEST packaging_release_upgrade packaging_kept_release APPEND PROPERTY FIXTURES_REQUIRED old_packages)
+set_property(TEST packaging_unfinished_upgrades APPEND PROPERTY FIXTURES_REQUIRED last_packages)
 foreach(name IN ITEMS last_release last_release_guest_first)
   cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages COST 2000)
   set_property(TEST packaging_${name} APPEND PROPERTY FIXTURES_REQUIRED last_packages)
@@ -52,6 +55,6 @@ cotime_pytest(priorities long PROCESSORS 4 FIXTURES_REQUIRED packages)
 # CTest starts the test of highest cost first. These take minutes and must wait for the packages, so a run would
 # otherwise end with them alone.
 set_tests_properties(packaging_release_upgrade packaging_kept_release PROPERTIES COST 2000)
-set_tests_properties(packaging_priorities packaging_guide_steps PROPERTIES COST 1500)
+set_tests_properties(packaging_priorities PROPERTIES COST 1500)
 set_tests_properties(packaging_carriers packaging_host_boot packaging_mixed_releases packaging_moves
   packaging_real_time packaging_units PROPERTIES COST 500)

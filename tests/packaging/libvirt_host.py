@@ -24,6 +24,7 @@ BOOT = """set -e
 mkdir -p dev/shm drivers
 for node in null zero random urandom; do touch dev/$node; mount --bind /dev/$node dev/$node; done
 ln -s /proc/self/fd/0 dev/stdin
+while umount --lazy /dev; do :; done 2>dev/null  # Or libvirt looks for the hidden mounts.
 mount --rbind dev /dev
 mount --bind boot_id /proc/sys/kernel/random/boot_id
 cp -R /etc/alternatives /etc/ld.so.cache /etc/nsswitch.conf etc
@@ -45,7 +46,6 @@ user = "+{QEMU_UID}"
 group = "+{QEMU_UID}"
 stdio_handler = "file"
 cgroup_controllers = []
-namespaces = []
 remember_owner = {int(IS_ROOT)}
 """
 DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
@@ -78,7 +78,7 @@ def domain(name, mebibytes=64, boot="", extra="", devices=""):
 class LibvirtHost:
     """Every host sees the folder `shared`. This one has been up for `days` longer than this machine."""
 
-    def __init__(self, start, shared, name, days=0, packages=PACKAGES):
+    def __init__(self, start, shared, name, days=0, packages=PACKAGES, namespaces=()):
         self.start_process = start
         self.shared = shared
         self.folder = shared / f"{name}-{uuid.uuid4().hex[:4]}"
@@ -90,7 +90,8 @@ class LibvirtHost:
             "boot_id": f"{uuid.uuid4()}\n", "etc/machine-id": f"{identity.hex}\n",
             "etc/passwd": FILES["etc/passwd"],
             "etc/group": FILES["etc/group"] if IS_ROOT else FILES["etc/group"].replace("64055", "0"),
-            "etc/hosts": f"127.0.0.1 localhost {name}\n", "etc/libvirt/qemu.conf": QEMU_CONF,
+            "etc/hosts": f"127.0.0.1 localhost {name}\n",
+            "etc/libvirt/qemu.conf": f"{QEMU_CONF}namespaces = {json.dumps(namespaces)}\n",
             "etc/libvirt/libvirtd.conf": f'host_uuid = "{identity}"\nunix_sock_dir = "{self.folder}"\n'
                                          'auth_unix_ro = "none"\nauth_unix_rw = "none"\n',
         }.items():
