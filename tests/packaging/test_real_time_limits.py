@@ -1,5 +1,7 @@
 """A guest on a real-time kernel is restored at the worst moments."""
 
+import re
+
 import pytest
 
 from image import REAL_TIME_KERNEL
@@ -9,18 +11,21 @@ from test_dead_device import Guest
 
 
 @known_bug("restored-real-time-guest-hangs-at-its-end")
-@pytest.mark.parametrize("command, last_words", [
-    ("systemctl poweroff", "cannot switch itself off"),
-    ("echo '<0>last words' >/dev/kmsg; reboot -f", "last words")], ids=["lockdown", "forced"])
-def test_a_restored_guest_ends(power_on, shared, command, last_words):
+@pytest.mark.parametrize("command", ["systemctl poweroff", "reboot -f"], ids=["lockdown", "forced"])
+def test_a_restored_guest_ends(power_on, shared, command):
+    def waits_for_the_device():
+        said = guest.shell.console.read_text(errors="replace")
+        return re.search("(?s)virtio_pmem_flush.*device_shutdown", said)
+
     guest = Guest(power_on, shared, REAL_TIME_KERNEL, "lockdown=confidentiality")
     guest.start_agent()
     guest.save_and_restore()
+    guest.shell.sh("cd /proc/sys/kernel; echo 7 >printk; echo -1 >hung_task_warnings; "
+                   "echo 2 >hung_task_timeout_secs")
     guest.begin_to_end(command)
-    wait_for(lambda: guest.is_off() or last_words in guest.shell.console.read_text(errors="replace"), 120,
-             "last words")
+    wait_for(lambda: guest.is_off() or waits_for_the_device(), 120, "end, or the kernel's trace of the hang")
     with the_bug():
-        wait_for(guest.is_off, 10, "end")
+        assert guest.is_off()
 
 
 def test_a_guest_that_is_restored_while_it_mounts_its_region_gets_a_clock(power_on, shared):
