@@ -76,7 +76,8 @@ def begin_upgrade(vm):
 def test_every_application_gets_the_kept_release_until_the_command_that_finishes(vm):
     begin_upgrade(vm)
     vm.sh("rm /run/cotime/kept")  # As the loss of that folder does.
-    write(vm, "/etc/lasting.py", APPLICATION, "import time; open('/run/opened', 'w').close(); time.sleep(999)")
+    write(vm, "/etc/lasting.py", APPLICATION,
+          "import time; open('/run/opened', 'w').close(); time.sleep(999)")
     vm.sh("mkfifo /run/opened; python3 /etc/lasting.py >/dev/null 2>&1 &")
     vm.sh("cat /run/opened; systemctl restart cotime-guest")
     assert releases_that_applications_get(vm) == {"old"}
