@@ -25,7 +25,7 @@ class OldPages {
   // Gives the descriptor by which alone the agent may go on mapping the file. A closed one is never free.
   const platform::Descriptor& watch(const platform::Descriptor& file);
 
-  [[nodiscard]] const Survivors& survivors() const { return survivors_; }
+  [[nodiscard]] Survivors& survivors() { return survivors_; }
 
   // Forgets those that nobody has open. The caller has let go of them, and they have lost their own names.
   [[nodiscard]] bool are_in_use();

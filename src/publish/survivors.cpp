@@ -87,7 +87,7 @@ Survivors::Survivors(fs::path page, std::uint64_t boot, const Sources& sources)
   place_ += transport::identity_of(platform::name_of_file_system(page_.parent_path()));
 }
 
-bool Survivors::are_possible(const Files& next, bool was_set) const {
+bool Survivors::are_possible(const Files& next, bool was_set) {
   if (!was_set && !can_search_) return false;
   // Every handle has a region too, and the daemon notes when the last has left a lost one.
   if (!sources_.in_vm) {
@@ -99,7 +99,9 @@ bool Survivors::are_possible(const Files& next, bool was_set) const {
         next.claim().page == 0;
     if (is_new && !has_lost_one && listed.complete()) return false;
   }
-  return was_set && (!places_ || places_->lists(place_).value_or(false));
+  if (!was_set || !places_) return was_set;
+  places_->ask(place_);
+  return places_->answer().value_or(false);
 }
 
 void Survivors::keep_note() {

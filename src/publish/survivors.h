@@ -23,7 +23,7 @@ class Survivors {
 
   // For an agent that has found no files, and has drafted the `next`. `was_set` is true if the region or the
   // state folder knows of this boot.
-  [[nodiscard]] bool are_possible(const Files& next, bool was_set) const;
+  [[nodiscard]] bool are_possible(const Files& next, bool was_set);
 
   // Leaves what the next agent needs for that. It does not wait for the disk.
   void keep_note();
