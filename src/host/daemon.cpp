@@ -141,6 +141,7 @@ void run_daemon(const Options& options) {
   folder.note_reference(info.timescale, reference.code());
 
   // Time is served first: after a crash, the guests' bounds are growing.
+  info.demand = demand_of(folder.port_table(), reference.now());
   announce(folder.port_table(), info, reference.now());
   Responders responders(options, head_start.granted(), reference, folder.port_table(), faults);
   head_start.end();
@@ -187,6 +188,7 @@ void run_daemon(const Options& options) {
     for (const auto& service : services) service->tick();
     monitor::log_shortfalls();
     info.shortfalls = shortfall_bits();
+    info.demand = demand_of(*responders.port_table(), reference.now());
     ++info.serial;
     announce(*responders.port_table(), info, reference.now());
     ++reference.news().looks;

@@ -40,7 +40,8 @@ struct HostInfo {
   Nanos read_time{};                   // Of a reference that is a device.
   double steering_ppm = 0;             // By how much the reference is faster than the host's unsteered clock,
   double steering_doubt_ppm = 0;       // give or take this.
-  std::array<std::uint64_t, 3> spare{};
+  std::uint64_t demand = 0;  // So many guests at the default rate would ask as often as all do. 0 means all.
+  std::array<std::uint64_t, 2> spare{};
   std::uint64_t shortfalls = 0;  // The daemon's shortfall_bits().
 
   [[nodiscard]] double most_steered_ppm() const {

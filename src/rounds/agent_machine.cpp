@@ -37,6 +37,10 @@ Action AgentMachine::on(const Woke& event) {
   synchronizer_.assure(event.assurances);
   phase_ = event.host.phase;
   least_period_ = std::min(event.host.least_period, kRest);
+  // Neighbours that seldom ask need little room.
+  if (watches() && event.host.demand != 0)
+    least_period_ =
+        std::min(least_period_, least_period(std::min<std::uint64_t>(event.host.demand, INT32_MAX)));
   cores_ = static_cast<std::int64_t>(std::clamp<std::uint64_t>(event.host.cores_to_spin_on, 1, INT32_MAX));
 
   has_entered_ = has_entered_ || synchronizer_.holdover_margin() > Nanos::zero();
@@ -125,6 +129,12 @@ Action AgentMachine::next_exchange() {
   return attempt_;
 }
 
+// On an own oscillator, a failure of the counter is promised to show within the usual period. So such a guest
+// makes only the room that the host cannot do without.
+bool AgentMachine::watches() const {
+  return synchronizer_.holdover_margin() > Nanos::zero() && !synchronizer_.evidence().shared();
+}
+
 // Always the usual period or the tick, times a power of two, so that guests still share wake-ups.
 Nanos AgentMachine::choose_period() const {
   Nanos period = synchronizer_.period();
@@ -136,11 +146,12 @@ Nanos AgentMachine::choose_period() const {
     least = std::max(least, std::min(usual_period_, kTick));  // Haste does not bring it back.
   } else if (!sent_ || !burst_.served()) {
     while (period > kTick) period /= 2;  // A missed round is made up as soon as the rest allows.
-  } else if (auto_rate_ && period >= usual_period_) {
+  } else if (auto_rate_) {
     // In a crowd, a guest with time in hand leaves the cores and the daemon to those that have none. The
     // period is rounded up, and many tries must still fit in that time.
     const Nanos spare = synchronizer_.holdover_margin() - sync::kRideThrough;
-    least = std::max(least, std::min({guests() * kRoundCost, spare / (2 * kTriesInMargin), kSlowestPeriod}));
+    const Nanos room = guests() * kRoundCost / (watches() ? cores_ : 1);
+    least = std::max(least, std::min({room, spare / (kTriesInMargin * 3 / 2), kSlowestPeriod}));
   }
   while (period < least) period *= 2;
   return period;

@@ -31,6 +31,7 @@ class AgentMachine {
   void disrupt();
   void look_at(HostTime published, RawTime now);
   [[nodiscard]] Action next_exchange();
+  [[nodiscard]] bool watches() const;
   [[nodiscard]] Nanos choose_period() const;
   [[nodiscard]] std::int64_t guests() const { return std::max<std::int64_t>(least_period_ / kPlace, 1); }
 

@@ -16,18 +16,13 @@ constexpr Nanos kLongestSharedPeriod = 16 * kDefaultPeriod;
 // A young line has a noisy slope, so it is not followed for more than this fraction of its own length.
 constexpr int kRoundsInLine = 32;
 
-// The estimate must follow an own oscillator's wander. So such a guest saves rounds only on a busy host, and
-// pays a third more error for it.
-constexpr Nanos kLongestOwnPeriod = 4 * kDefaultPeriod;
-
 // A stall or one lost round delays samples by less.
 constexpr Nanos kLate = 2 * kDefaultPeriod;
 
-// A host counts as busy for a while once the rounds' interarrival jitter, smoothed as in RFC 3550, is above
+// A host counts as busy once the rounds' interarrival jitter, smoothed as in RFC 3550, is above
 // this. One outage or stall cannot take it there.
 constexpr Nanos kBusyJitter = kLate / 8;
 constexpr int kJitterSmoothing = 16;
-constexpr Nanos kBusyFor = 2s;
 
 // A gap fades from memory in this many times its length.
 constexpr int kGapMemory = 32;
@@ -57,7 +52,6 @@ void Policy::restart() {
   period_ = period_for_margin(usual_period_, {});
   synced_since_.reset();
   last_sampled_.reset();
-  busy_until_ = {};
   acquisition_ = {};
   lock_ = {};
   useful_ = {};
@@ -86,7 +80,6 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   shared_ = rests_on_shared(current);
   if (shared_) last_shared_ = current.target;
   if (round.sampled()) last_sampled_ = now;
-  if (jitter_ > kBusyJitter) busy_until_ = now + kBusyFor;
 
   const Margin margin(round.evidence, round.proved, round.epoch);
   if (round.excess) {
@@ -178,9 +171,10 @@ Nanos Policy::next_period(const Round& round, Nanos margin, Nanos gap) const {
     const bool unanswered = !round.sampled() && gap > kPreemption;
     return doubled_up_to(period_for_margin(usual_period_, 0ns), unanswered ? kUnansweredPeriod : 0ns);
   }
-  Nanos longest = round.proved.at < busy_until_ ? kLongestOwnPeriod : 0ns;
-  if (round.evidence.shared()) longest = std::min(kLongestSharedPeriod, age / kRoundsInLine);
-  return period_for_margin(doubled_up_to(usual_period_, auto_rate_ ? longest : 0ns), margin);
+  // On an own oscillator, a failure of the counter is promised to show within the usual period.
+  const bool slows = auto_rate_ && round.evidence.shared();
+  const Nanos longest = slows ? std::min(kLongestSharedPeriod, age / kRoundsInLine) : 0ns;
+  return period_for_margin(doubled_up_to(usual_period_, longest), margin);
 }
 
 }  // namespace cotime::sync

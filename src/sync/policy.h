@@ -74,7 +74,6 @@ class Policy {
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.
-  RawTime busy_until_{};
   // These tell of the host, so a restart keeps them.
   Nanos jitter_{};         // Of the spans between sampled rounds.
   Nanos most_overdue_{};   // Of the recent sampled rounds.

@@ -344,13 +344,27 @@ TEST(AgentMachine, AGuestKeepsItsRateIfThatIsSetOrThereIsNoCrowd) {
   }
 }
 
-TEST(AgentMachine, AnOwnOscillatorIsCheckedEvery9MsInACrowd) {
+Nanos longest_unchecked(std::size_t guests, std::uint64_t demand, std::size_t cores) {
   World world(kTick, true);
   world.counter_ahead = 5h;
-  world.host.least_period = least_period(350);
+  world.host.least_period = least_period(guests);
+  world.host.demand = demand;
+  world.host.cores_to_spin_on = cores_to_spin_on(cores, true);
   world.run_for(5s);
-  ASSERT_GT(world.margin(), 0ns);
-  known_bug("own-oscillator-is-wrong-for-longer", world.time_until_served() <= 9ms);
+  EXPECT_GT(world.margin(), 0ns);
+  Nanos longest{};
+  for (int round = 0; round < 100; ++round) longest = std::max(longest, world.time_until_served());
+  return longest;
+}
+
+TEST(AgentMachine, AnOwnOscillatorIsCheckedEvery9MsInACrowdThatSeldomAsks) {
+  for (const std::size_t guests : {350, 1024}) EXPECT_LE(longest_unchecked(guests, guests / 16, 4), 9ms);
+}
+
+TEST(AgentMachine, AndInACrowdOfItsKindThatHasTheCores) { EXPECT_LE(longest_unchecked(350, 350, 16), 9ms); }
+
+TEST(AgentMachine, AnOwnOscillatorIsCheckedEvery9MsInAnyCrowd) {
+  known_bug("own-oscillator-is-wrong-for-longer", longest_unchecked(350, 350, 2) <= 9ms);
 }
 
 TEST(AgentMachine, ObeysTheRateLimit) {

@@ -228,14 +228,13 @@ TEST(Overload, AGuestThatIsNotSyncedAndGetsNoAnswerAsksForFewerRounds) {
   EXPECT_LE(rig.run(1).synced_after.value_or(kUnbounded), 250ms);
 }
 
-TEST(Overload, AnOwnOscillatorAsksForAQuarterOfItsRoundsUntilTheHostIsPunctualAgain) {
+TEST(Overload, AnOwnOscillatorKeepsItsRateOnAHostThatRunsItLate) {
   Rig rig(1);
   rig.run(5);
   for (int round = 0; round < 50; ++round) {
     rig.run_without_agent(0.02);
     rig.run(1e-6);
-    // One or two late rounds are a stall, not a busy host.
-    ASSERT_EQ(rig.synchronizer().period(), (round < 2 ? 1 : 4) * kDefaultPeriod) << round;
+    ASSERT_EQ(rig.synchronizer().period(), kDefaultPeriod) << round;
   }
   rig.run(3);
   EXPECT_EQ(rig.synchronizer().period(), kDefaultPeriod);
