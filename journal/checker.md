@@ -105,7 +105,7 @@ The simulator reads the reference just before and just after each reading. The t
 | `holdover_honest` | the truth is outside a HOLDOVER reading's bound, or a guest that nobody vouches for gives any bound |
 | `no_overshoot` | an error of over 10 µs is corrected and then crosses zero by more than 250 ns, up to 100 ms after it first comes within 1 µs. See [overshoot](#overshoot) |
 | `recovery_3s` | a guest stays outside SYNCED for over 3 s in which it could have entered. See [recovery](#recovery) |
-| `no_herd` | in any 100 ms a guest starts more than 4 times the rounds of 128 Hz, or of its own rate if that is higher, plus 8; or, from 100 ms after a fault that 4 or more guests share, rounds are over twice as crowded as before it and as random phases would be, their bunches have doubled in size, and 4 or more guests have left their earlier phases. The last two must also hold for the times at which the rounds were *due*, since the machine decides how much later an agent wakes. Each side of the fault is read for a second, or until it has 256 rounds. Where another fault or the run's end leaves fewer, or where the mean bunch in such a longer span has under 4 and may be chance, the spread is *not judged*, and counted. Crowding looks at 500 µs, which has room for 32 places. So it is also a herd if bunches of rounds that are due within 8 µs have doubled, and the mean one has 4 or more |
+| `no_herd` | in any 100 ms a guest starts more than 4 times the rounds of 128 Hz, or of its own rate if that is higher, plus 8; or, from 100 ms after a fault that 4 or more guests share, rounds are over twice as crowded as before it and as random phases would be, their bunches have doubled in size, and 4 or more guests have left their earlier phases. The last two must also hold for the times at which the rounds were *due*, since the machine decides how much later an agent wakes. A guest that hurried, with no phase for half of its rounds, has none to leave. Each side of the fault is read for a second, or until it has 256 rounds. Where another fault or the run's end leaves fewer, or where the mean bunch in such a longer span has under 4 and may be chance, the spread is *not judged*, and counted. Crowding looks at 500 µs, which has room for 32 places. So it is also a herd if bunches of rounds that are due within 8 µs have doubled, and the mean one has 4 or more |
 | `calibration_durable` | a save, a look or an agent's start finds an older version than was acknowledged, or the same version with other values, though a copy was unharmed; or a record is another guest's, or over 10 ppm from any frequency that the guest's counter has had |
 | `firing_honest` | a tick is given early, by the clock or in truth; twice; out of order; while another thread holds one; with the wrong one of ON_TIME and LATE for a tolerance of 50 µs; or with either while the clock is truly over 50 µs off |
 | `translation_honest` | the truth is outside the bound of a [UTC or TAI](../docs/reference/utc.md) reading |
@@ -137,11 +137,11 @@ The 3 s run from when the guest, its agent and the daemon all run. They end at a
 Faults may come more often than every 3 s. So within one spell outside SYNCED, the checker also adds up the time in which the guest could have entered. That sum too must stay under 3 s.
 It counts the time in which the exchanges proved a margin of 200 ms. It also counts the time in which no fault held the guest, and it lacked only exchanges or CPU.
 
-**A busy host is no excuse.** A wait is judged, however little was proved, if the host was busy for half of it. *Busy* means that a `load`, a `quota` or `gaps` were in force, or that exchanges were over 100 ms overdue.
+**Neither a busy host nor a slow machine is an excuse.** A wait of over 3 s with no fault in it is judged, however little was proved. Between faults that come oftener, a stretch counts if the host was busy for half of it. *Busy* means that a `load`, a `quota` or `gaps` were in force, or that exchanges were over 100 ms overdue.
 
 A spell of over 3 s in which too little could be proved is reported as **not judged**. That is so when:
 
-- exchanges kept coming on an idle host, yet never proved 900 ns, as on a machine whose path is too slow;
+- faults came oftener than every 3 s, and between them exchanges kept coming on an idle host, yet never proved 900 ns;
 - nobody vouches for the guest's counter, or its frequency keeps leaving the envelope;
 - the scenario leaves no clean path, and the exchanges do not show otherwise.
 

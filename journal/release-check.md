@@ -35,7 +35,7 @@ Its method is sound: it brackets every call, and shares no code with the product
 | Faults that were due during a slow boot were dropped, with no word | They are dealt late |
 | An observer may be in another epoch for 3 s after any disruption, where the manual says until the clock has a bound | Unchanged |
 
-**The simulator's judge is still wider than the manual.** `Timeline::orphaned` covers every loss with no agent. [A patch](../experiments/narrow_judge/without-witness.patch) narrows it, but is not applied.
+**The simulator's judge was wider than the manual,** and excused every loss with no agent. A patch that narrows it was not applied until [later](bugs/judge-excuses-any-loss-with-no-agent.md).
 Its live tests draw fresh seeds, and its soak had only 26 runs, on 2 cores each: 11 of those tests' draws with a loss near an agent's death, 5 of `lost-files`, and 10 with 42 such losses each.
 None showed any disorder. Two failed in checks that the patch does not touch, and neither was traced or repeated:
 

@@ -26,7 +26,9 @@ Those times are exact to a few microseconds, so the judge now also sees guests t
 | 2,598 faults in virtual time | 0.35 at most |
 | 12 agents with the planted defect, live | 5.5 |
 
-**What is left.** Guests that hurry at 512 Hz have four phases in a tick, and the judge takes one of them for their place. If they then slow down together, they seem to have moved and gathered.
-That, we think, is why 4 of 60 virtual hosts with both `--random-paths` and `--random-faults` are still accused, as the old judge would accuse them. Their rounds were not in step. We left it, since allowing all four phases would excuse most moves.
+**Guests that hurry.** With both `--random-paths` and `--random-faults`, 4 of 100 virtual hosts were still accused. A dump of one showed every guest in a place of its own, 16 µs from its neighbours, on both sides of the fault.
+Before it they had hurried, on any of four phases of the period, and the judge took the commonest for their place. After it they kept to one, and so seemed to have moved and gathered.
 
-**Tests.** `Herd.NorAreGuestsThatTheMachineNoLongerWakesLate` and `Herd.GuestsThatCloseUpFromAdjacentPlacesAreOne`, in tests/sim/judge/conduct_test.cpp, and the defect `falls_into_step` in tests/sim/planted. `test_guests_that_stop_hurrying_together_are_no_herd` is expected to fail.
+Taking the place from earlier, unhurried rounds cured none of the four. Now a guest that hurried, and had no phase for half of its rounds, is not said to have moved. Guests that fall into one place are still caught, by the rule above.
+
+**Tests.** `Herd.NorAreGuestsThatTheMachineNoLongerWakesLate` and `Herd.GuestsThatCloseUpFromAdjacentPlacesAreOne`, in tests/sim/judge/conduct_test.cpp, the defect `falls_into_step` in tests/sim/planted, and `test_guests_that_stop_hurrying_together_are_no_herd`.

@@ -4,8 +4,11 @@
 
 **Cause.** A wait of over 3 s is not judged if too little could be proved in it. The table said so in one row, and its last line ignored that.
 
-**Fix.** The last line now says that a wait could not be judged. The exit code is still 0, since no promise is known to be broken: a path that proves nothing must give HOLDOVER.
+The judge also learned what could be proved from the agent's own exchanges, so an agent that was slow by its own fault was excused.
 
-**Open.** The judge learns what could be proved from the agent's own exchanges. So an agent whose exchanges are slow by its own fault is excused. Evidence of the machine's own round trip, from a probe that shares no code with the agent, is left to try.
+**Fix.** The last line says that a wait could not be judged. And where the scenario leaves a clean path for 3 s, slow exchanges excuse nothing. Only the injected delays can do that, or faults that come oftener than every 3 s.
+We had planned a probe of the machine's own round trip. Deleting the excuse was simpler: the scenario's reckoning already leaves the machine 700 ns, and one that needs more does break the promise.
 
-**Tests.** `test_delay_hidden_on_every_path_shows_as_a_dropout_and_as_time_lost`. `Recovery.SlowExchangesAloneExcuseNoWait` is expected to fail.
+The exit code of an unjudged wait is still 0, since a path that proves nothing must give HOLDOVER.
+
+**Tests.** `test_delay_hidden_on_every_path_shows_as_a_dropout_and_as_time_lost`, and `Recovery.SlowExchangesAloneExcuseNoWait`.

@@ -8,5 +8,6 @@ set_target_properties(audit-recorder audit-inspector audit-unchanged
 
 cotime_pytest(audit live)
 cotime_pytest(upsets "live;long")
+cotime_pytest(release "live;long" PROCESSORS 8 RUN_SERIAL ON)
 cotime_pytest(excuses model PROCESSORS 1)
 cotime_pytest(features model PROCESSORS 1)

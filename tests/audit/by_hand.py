@@ -17,7 +17,7 @@ from pathlib import Path
 
 import files
 import services
-from programs import UNPRIVILEGED, Program, Session, follow, now_ns, restart
+from programs import REAL_TIME, UNPRIVILEGED, Program, Session, follow, now_ns, restart
 from timeline import LOSSES, selects
 
 REFUSED = (2, 3)
@@ -80,7 +80,7 @@ class Machine:
             self.package()
 
     def package(self):
-        """What the units give: a supervisor, the watchdogs, the daemon's weight, and a time daemon to ask."""
+        """What the units give: a supervisor, watchdogs, priorities, a weight, and a time daemon to ask."""
         self.services = {"host": services.Supervisor(), "agents": services.Supervisor()}
         self.services["chronyd"] = services.Chronyd()
         self.host.command += ["--time-source", self.services["chronyd"].setting]
@@ -89,6 +89,7 @@ class Machine:
             agent.environment = [self.services["agents"].variable, "COTIME_WATCHDOG=1"]
         for program in (self.host, *self.agents):
             program.alone = True
+            program.command[:len(UNPRIVILEGED)] = REAL_TIME
         Path(f"/proc/{self.host.session.shell.pid}/autogroup").write_text("-20")
 
     def pair_clocks(self):

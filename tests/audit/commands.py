@@ -93,6 +93,9 @@ def judge_audit(guest, side, walls):
     lost += [span for span in merged(away) if sum(gap.touches(*span[:2]) for gap in guest.gaps) > 4]
     spells = [span for span in merged(lost + away + doubtful) if touched(lost, span.at, span.until)]
     unwatched = merged(doubtful + [Span(span.at - UNWRITTEN, span.until) for span in spells])
+    # No exchange can confirm an outage that a disruption cuts short.
+    outages = [Span(at - UNSEEN, until) for at, until, _ in merged(timeline.outages)]
+    cut_short = [span for span in outages if touched(timeline.disruptions, span.at, span.until + UNSEEN)]
     for stretch in (stretch for each in answer.get("guests", []) for stretch in each["stretches"]):
         at, until = (first + (stretch[key] - first_ns) * (last - first) / (last_ns - first_ns)
                      for key in ("since_utc_ns", "until_utc_ns"))
@@ -105,7 +108,8 @@ def judge_audit(guest, side, walls):
         elif stretch["verdict"] == "bad":
             guest.check("audit_bad", within(unwatched, at, until), at, said)
         else:
-            guest.check("audit_knows", within(unwatched, at, until), at, said)
+            unknown = merged(unwatched + cut_short * (stretch["cause"] == "unconfirmed"))
+            guest.check("audit_knows", within(unknown, at, until), at, said)
 
 
 def judge_good(guest, at, until, said):

@@ -12,6 +12,8 @@ PR_SET_CHILD_SUBREAPER = 36
 # Root keeps its files, but can no longer raise a priority.
 UNPRIVILEGED = ["prlimit", "--rtprio=0", "--nice=0"]
 UNPRIVILEGED += ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] * (os.getuid() == 0)
+# In place of the units' LimitRTPRIO, since a test may not raise its own limits everywhere.
+REAL_TIME = [word.replace("--bounding-set=-all", "--bounding-set=-all,+sys_nice") for word in UNPRIVILEGED]
 
 
 def now_ns():

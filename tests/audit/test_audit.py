@@ -26,14 +26,19 @@ ABOUT_TIME = {"recovery_3s", "ride_through", "shared_ride_through", "stays_synce
 AFTER_UNWATCHED_LOSS = ["handles-disagree-after-a-loss"]
 
 
-def run(scenario, out, *more):
-    arguments = [PREFIX, scenario, "--tools", PREFIX / "tests", "--reads-per-s", 33000, "--calls-per-s", 4]
-    options = audit.parse([*map(str, arguments), "--keep", "--capture"])
+def excuse_s(breach, stolen, start_ns):
+    late_s = breach.get("late_s", 0)
+    frozen_s = stolen.frozen_s(breach["at"] - 3, breach["at"] + 3 + late_s, start_ns)
+    return frozen_s * (frozen_s > late_s)
+
+
+def run(scenario, out, *more, words=("--reads-per-s", 33000, "--calls-per-s", 4, "--keep", "--capture")):
+    options = audit.parse(list(map(str, [PREFIX, scenario, "--tools", PREFIX / "tests", *words])))
     with StolenTime(os.sched_getaffinity(0)) as stolen:
         result = audit.run(options, scenario, out, *more)
     start_ns = json.loads((out / "faults.json").read_text())["start_ns"]
-    spans = [stolen.during(breach["at"] - 3, breach["at"] + 3, start_ns) for breach in result["breaches"]]
-    return {**result, "stolen_s": min(spans, default=0)}
+    excuses = [excuse_s(breach, stolen, start_ns) for breach in result["breaches"]]
+    return {**result, "stolen_s": min(excuses, default=0)}
 
 
 def assert_held(result, known_bugs=()):

@@ -554,3 +554,11 @@ def test_a_return_to_a_private_epoch_needs_a_cause_of_its_own(judge, again, caug
     records = [reading(4.9), unbounded(5.01, epoch=PRIVATE), reading(5.02), reading(19.9),
                unbounded(20.01, epoch=PRIVATE)]
     assert ("epoch_stays" in judge(cuts, {"first": records})) == caught
+
+
+@pytest.mark.parametrize("hung_until, caught", [(6, True), (11, False)])
+def test_disks_that_answer_again_excuse_no_lost_save(judge, hung_until, caught):
+    calls = [("save", reading(4)["before"], 2), ("show", reading(12)["before"], 1)]
+    text = "".join(f"{verb} {ns} {ns} 0 {json.dumps({'version': version})}\n" for verb, ns, version in calls)
+    hangs = [event("disk", 5, hung_until, side=side, fault="hung") for side in ("guest", "host")]
+    assert ("calibration_durable" in judge(hangs, files={"calibration": text})) == caught

@@ -131,6 +131,18 @@ def test_the_audit_command(judge, at, until, said, code, events, broken):
 
 
 @pytest.mark.parametrize("events, caught", [
+    ([event("hang", 18, 21, process="host"), event("pause", 20.5, 21)], False),
+    ([event("hang", 19, 21, process="host"), event("pause", 20.5, 21)], True),
+    ([event("hang", 18, 21, process="host")], True),
+])
+def test_only_an_outage_that_was_cut_short_may_be_unconfirmed(judge, events, caught):
+    stretch = {"since_utc_ns": 18e9, "until_utc_ns": 20e9, "verdict": "unknown", "cause": "unconfirmed"}
+    answer = json.dumps({"code": 3, "verdict": "unknown", "guests": [{"stretches": [stretch]}]})
+    found = judge(events, {"first": FIRST}, {"audit-host.json": answer}, **PACKAGED)
+    assert ("audit_knows" in found) == caught
+
+
+@pytest.mark.parametrize("events, caught", [
     ([event("hang", 10, 11, process="host")], False),
     ([event("disk", 10, 11, side="host", fault="hung")], True),
 ])

@@ -150,12 +150,13 @@ class Timeline:
     def least_hidden_ns(self, time):
         return min(self.hidden_ns(time, path) for path in self.paths)
 
-    def harmed(self, side, at, until):
+    def harmed(self, side, at, until, errors_from=0):
         """Whether that side's calibration was damaged, or could not be read, at some time between."""
         for event in self.all_events if side == "host" else self.events:
             if event["kind"] == "disk" and event["side"] == side and event["fault"] not in ("slow", "full"):
-                last = event["at"] if event["fault"] in DAMAGE else event["until"]
-                if Span(event["at"], last + SLACK).touches(at, until):
+                damage = event["fault"] in DAMAGE
+                last, since = (event["at"], at) if damage else (event["until"], max(at, errors_from))
+                if Span(event["at"], last + SLACK).touches(since, until):
                     return True
         return False
 

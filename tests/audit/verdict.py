@@ -95,11 +95,12 @@ class Hearing:
     def time(self, ns):
         return (int(ns) - self.start_ns) / 1e9
 
-    def check(self, promise, held, at, what):
+    def check(self, promise, held, at, what, **more):
         self.checked[promise] += 1
         covered = not any(span.touches(at - SLACK, at) for span in self.timeline.spans("rogue"))
         if covered and not held:
-            self.breaches.append({"promise": promise, "guest": self.guest, "at": round(at, 4), "what": what})
+            breach = {"promise": promise, "guest": self.guest, "at": round(at, 4), "what": what}
+            self.breaches.append(breach | more)
 
     def take(self, fact, *words):
         if fact == "checked":
@@ -316,11 +317,12 @@ class Hearing:
                 until = min(gap.until, free.until)
                 if gap.at - recovered < 1:
                     recovered = until
-                elif until - gap.at > 3:
-                    self.check("recovery_3s", False, gap.at, f"not SYNCED for {until - gap.at:.2f} s")
+                elif (out := until - gap.at) > 3:
+                    self.check("recovery_3s", False, gap.at, f"not SYNCED for {out:.2f} s", late_s=out - 3)
             took = recovered - free.at
             if recovered < free.until or took > 3:
-                self.check("recovery_3s", took <= 3, free.at, f"no lasting SYNCED for {took:.2f} s")
+                said = f"no lasting SYNCED for {took:.2f} s"
+                self.check("recovery_3s", took <= 3, free.at, said, late_s=took - 3)
                 self.recoveries.append((round(took, 3), round(free.at, 2)))
 
     def judge_dropouts(self):
@@ -415,8 +417,10 @@ class Hearing:
                 self.check("disruptions_rise", rose, until, "the count of disruptions did not rise")
 
     def judge_calibration(self):
-        def both_harmed(at, until):
-            return all(timeline.harmed(side, at, until) for side in ("guest", "host"))
+        def both_harmed(at, asked, until):
+            """Errors that have passed may have kept a copy from being made, but hide none."""
+            lasts = any(timeline.harmed(side, at, until, errors_from=asked - 3) for side in ("guest", "host"))
+            return lasts and all(timeline.harmed(side, at, until) for side in ("guest", "host"))
 
         timeline = self.timeline
         kills = merged(timeline.boots + timeline.agent_ends)
@@ -434,7 +438,7 @@ class Hearing:
                 saved, last = acknowledged[-1]
                 least = last + (verb == "save")
                 kept = version >= least and values.get(version, value) == value
-                if not kept and both_harmed(saved.at, until):
+                if not kept and both_harmed(saved.at, at, until):
                     acknowledged, values, kept = [], {}, True
                 self.check("calibration_durable", kept, at, f"after version {last}, {verb} gave {output}")
             values[version] = value
@@ -447,7 +451,7 @@ class Hearing:
                 killed = max(kill.at for kill in kills if kill.at <= life.at)
                 earlier = [each for each in earlier if each[0].at < killed]
             # A new agent's first save has a higher version whatever it found, so only this may show a loss.
-            if earlier and code == 0 and not both_harmed(earlier[-1][0].at, until):
+            if earlier and code == 0 and not both_harmed(earlier[-1][0].at, life.at, until):
                 used = record["started_from"] >= earlier[-1][1]
                 self.check("calibration_used", used, at, f"after version {earlier[-1][1]}: {output}")
             if verb == "save":

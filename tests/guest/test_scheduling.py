@@ -12,7 +12,7 @@ import urllib.request
 import pytest
 from known_bug import known_bug, the_bug
 from rig import PREFIX, of_each_thread, responders_of, wait_for
-from stolen_time import require_quiet_machine, stolen_seconds, unless_time_was_stolen
+from stolen_time import StolenTime, require_quiet_machine, unless_time_was_stolen
 
 CORES = sorted(os.sched_getaffinity(0))
 WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
@@ -61,10 +61,10 @@ def test_a_sampler_that_never_yields_stays_synced(plant, oscillator):
     plant.start_daemon(**on(CORES[:1]))
     plant.boot("press", "--oscillator", oscillator, "--max-unchecked-s", 1, env=WATCHED, **on(CORES[-1:]))
     time.sleep(1)
-    stolen = stolen_seconds(CORES)
-    synced = synced_without_yielding(plant)
+    with StolenTime(CORES) as stolen:
+        synced = synced_without_yielding(plant)
     if min(synced) < SAMPLES_PER_LINE:
-        require_quiet_machine(stolen_seconds(CORES) - stolen)
+        require_quiet_machine(stolen.frozen_s())
     assert sum(synced) == len(synced) * SAMPLES_PER_LINE == 4 * 50_000
     wait_for(lambda: {name for name, priority in priorities(plant.agents["press"]).items() if priority}
              == {"cotime-rescuer"}, 5, "return to normal priority")
@@ -169,12 +169,12 @@ def test_no_responder_is_trapped_under_a_task_that_never_yields(plant, busy):
         plant.start(sys.executable, "-c", loop, **on([taken], 10))
         for cores in [free], [free, taken]:  # Some kernels would leave the main thread under the loop too.
             os.sched_setaffinity(daemon, cores)
-        stolen = stolen_seconds(CORES)
-        longest = longest_wait_for_a_turn(plant.daemon, 2)
+        with StolenTime(CORES) as stolen:
+            longest = longest_wait_for_a_turn(plant.daemon, 2)
     finally:
         os.sched_setaffinity(0, CORES)
     print(f"the longest wait was {longest:.2f} s")
-    with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
+    with unless_time_was_stolen(stolen.frozen_s(), longest - 0.8):
         assert longest < 0.8  # The kernel's own throttle gives it a turn after 0.95 s.
 
 
@@ -221,10 +221,10 @@ def slowest_under_a_task_that_never_yields(plant, command):
 
 @needs_real_time
 def test_an_agent_under_a_task_that_never_yields_answers_as_promptly_as_it_is_rescued(plant):
-    stolen = stolen_seconds(CORES)
-    slowest = slowest_under_a_task_that_never_yields(
-        plant, lambda: subprocess.call([PREFIX / "bin/cotime", "status", "--clock", plant.clock("press")]))
-    with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
+    command = [PREFIX / "bin/cotime", "status", "--clock", plant.clock("press")]
+    with StolenTime(CORES) as stolen:
+        slowest = slowest_under_a_task_that_never_yields(plant, lambda: subprocess.call(command))
+    with unless_time_was_stolen(stolen.frozen_s(), slowest - 0.4):
         assert slowest < 0.4
 
 

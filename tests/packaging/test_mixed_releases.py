@@ -13,7 +13,7 @@ import pytest
 from image import PACKAGE_NAMES
 from releases import RELEASES, assert_same_timescale, assert_undisturbed, needs_old_packages
 from rig import LIBRARIES, Witness, extract_packages, run, wait_for
-from stolen_time import require_quiet_machine, stolen_seconds
+from stolen_time import StolenTime, require_quiet_machine
 
 pytestmark = needs_old_packages
 
@@ -118,14 +118,14 @@ def test_no_step_is_noticed_by_another_machine(first, then, there, back, roots, 
     dropouts = dict.fromkeys(GUESTS, 0)
     for release, order in ((then, there), (first, back)):
         for machine in order:
-            stolen = stolen_seconds(CORES)
-            plant.install(machine, release)
+            with StolenTime(CORES) as stolen:
+                plant.install(machine, release)
             for name, application in plant.applications.items():
                 tally = application.tally()
                 step = f"{name} in {plant.releases}"
                 assert_same_timescale(tally, plant.last[name], step)
                 if tally["synced"] < tally["readings"]:
-                    require_quiet_machine(stolen_seconds(CORES) - stolen)
+                    require_quiet_machine(stolen.frozen_s())
                 assert_undisturbed(tally, plant.last[name], step)
             rows = plant.cotime("host", "status")["guests"]
             assert {row["name"]: row["status"] for row in rows} == dict.fromkeys(GUESTS, "SYNCED")

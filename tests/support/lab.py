@@ -33,21 +33,24 @@ class Run:
     def stolen_s(self, at, until):
         return self.stolen.during(at, until, self.report["host"]["start_ns"])
 
-    def unless_time_was_stolen(self, at, until):
+    def frozen_s(self, at, until):
+        return self.stolen.frozen_s(at, until, self.report["host"]["start_ns"])
+
+    def unless_time_was_stolen(self, at, until, missed_by_s=0):
         """Never for a claim about a wrong reading: see frozen_ns()."""
-        return unless_time_was_stolen(self.stolen_s(at, until))
+        return unless_time_was_stolen(self.frozen_s(at, until), missed_by_s)
 
     def frozen_ns(self, wrong):
         """A wrong stretch lasts until the next exchanges, so frozen cores prolong it by no more than this."""
-        stolen_s = self.stolen_s(wrong["at"], wrong["at"] + wrong["wrong_for_ns"] / 1e9)
+        stolen_s = self.frozen_s(wrong["at"], wrong["at"] + wrong["wrong_for_ns"] / 1e9)
         return stolen_s * 1e9 if stolen_s > MOST_STOLEN_S else 0
 
     def assert_none(self, figure, known=lambda guest, dropout: False):
-        """Stolen time excuses a dropout only if it came in the 2 s before. Those `known` have a test."""
+        """A frozen core excuses a dropout only if it came in the 2 s before. Those `known` have a test."""
         listed = [(guest, dropout) for guest in self.report["guests"] for dropout in guest["dropout_list"]
                   if figure == "dropouts" or dropout["avoidable"]]
         others = [dropout for guest, dropout in listed if not known(guest, dropout)]
-        stolen_s = [self.stolen_s(dropout["at"] - 2, dropout["at"]) for dropout in others]
+        stolen_s = [self.frozen_s(dropout["at"] - 2, dropout["at"]) for dropout in others]
         with unless_time_was_stolen(min(stolen_s, default=0)):
             assert others == [] and sum(guest[figure] for guest in self.report["guests"]) == len(listed), \
                 f"{others}\n{self.output}"

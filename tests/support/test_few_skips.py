@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from lab import Run
-from stolen_time import StolenTime
+from stolen_time import StolenTime, unless_time_was_stolen
 
 FEW_SKIPS = Path(__file__).with_name("few-skips")
 CHECKS = """
@@ -42,9 +42,9 @@ def test_each_test_has_one_turn_and_few_may_skip(tmp_path, a, b, passes):
 
 def test_stolen_time_counts_only_in_the_span_that_failed():
     stolen = StolenTime([])
-    stolen.samples = [(second, 0 if second < 10 else 5) for second in range(32)]
+    stolen.samples = [(second, [0 if second < 10 else 5]) for second in range(32)]
     stolen.began = 100
-    assert [stolen.during(at, at + 2, start_ns=101e9) for at in (2, 6, 7, 8, 9, 20)] == [0, 0, 5, 5, 0, 0]
+    assert [stolen.during(at, at + 2, 101e9) for at in (2, 6, 7, 8, 9, 20)] == [0, 0, 5, 5, 0, 0]
 
 
 @pytest.mark.parametrize("stolen_at, stolen_s, frozen_ns", [
@@ -53,6 +53,20 @@ def test_stolen_time_counts_only_in_the_span_that_failed():
 def test_a_wrong_stretch_may_be_longer_only_by_what_was_stolen_within_it(stolen_at, stolen_s, frozen_ns):
     stolen = StolenTime([])
     stolen.began = 100
-    stolen.samples = [(step / 20, stolen_s * (step / 20 >= stolen_at)) for step in range(200)]
+    stolen.samples = [(step / 20, [stolen_s * (step / 20 >= stolen_at)]) for step in range(200)]
     run = Run(1, "", {"host": {"start_ns": 100e9}}, None, stolen)
     assert run.frozen_ns({"at": 5, "wrong_for_ns": 1e9}) == frozen_ns
+
+
+def test_the_usual_few_percent_excuse_no_dropout():
+    stolen = StolenTime([])
+    stolen.began = 100
+    stolen.samples = [(step / 20, [0.03 * step / 20] * 8) for step in range(200)]
+    guest = {"dropouts": 1, "dropout_list": [{"at": 5}]}
+    with pytest.raises(AssertionError):
+        Run(0, "", {"host": {"start_ns": 100e9}, "guests": [guest]}, None, stolen).assert_none("dropouts")
+
+
+def test_a_freeze_excuses_no_miss_that_is_longer():
+    with pytest.raises(AssertionError), unless_time_was_stolen(0.5, missed_by_s=0.6):
+        raise AssertionError

@@ -21,7 +21,6 @@ class RecoveryJudge {
       : hearing_(hearing),
         gaps_(gaps),
         provable_(provable),
-        proved_(provable.lasting(0ns)),
         starved_(hearing.timeline.busy() | silences_of(hearing)) {}
 
   void judge() {
@@ -51,10 +50,8 @@ class RecoveryJudge {
     return starved_.overlap(span) >= span.length() / 2;
   }
 
-  // The scenario left a clean path, yet the machine's own may have been too slow for a proof. Only exchanges
-  // that kept coming, on a host that was not busy, can show that.
+  // The scenario left a clean path. Slow exchanges are no excuse, since they may be the agent's own fault.
   void accuse(const Span& waited, std::string what) {
-    if (!is_starved(waited) && !proved_.touches(waited)) return;
     hearing_.breach(Promise::kRecovery, waited.at, std::move(what));
     accused_.push_back(waited);
   }
@@ -127,7 +124,6 @@ class RecoveryJudge {
   const Hearing& hearing_;
   const std::vector<Gap>& gaps_;
   const Provable& provable_;
-  SpanSet proved_;
   SpanSet starved_;  // The host was busy, or exchanges were overdue.
   std::vector<Span> accused_;
 };

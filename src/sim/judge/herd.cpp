@@ -95,6 +95,10 @@ std::size_t guests_that_moved(const Scenario& scenario, const Evidence& evidence
     };
     // Rounds that were held up start anywhere, so the commonest phase is the guest's place.
     const Nanos place = std::ranges::max(earlier, {}, [&](Nanos start) { return in_phase(earlier, start); });
+    // A guest that hurries chooses among several phases, so it shows no place that it could leave.
+    const auto close = [&](Nanos first, Nanos next) { return next - first < period - reach; };
+    const bool hurried = which == kDue && std::ranges::adjacent_find(earlier, close) != earlier.end();
+    if (hurried && 2 * in_phase(earlier, place) <= std::ssize(earlier)) continue;
     if (2 * in_phase(later, place) <= std::ssize(later)) ++moved;
   }
   return moved;

@@ -124,15 +124,15 @@ bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, 
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
     case Check::kBelowObserver:
-      return timeline.orphaned().touches({episode.epoch_entered, episode.epoch_entered}) ||
+      return timeline.without_witness().touches({episode.epoch_entered, episode.epoch_entered}) ||
              (timeline.after_cuts().covers(episode.span) &&
               has_lost_the_regions_folder(hearing, episode.span.at));
     case Check::kPartingBelowObserver:  // On lost files it has only the ceiling to go by.
-      return (timeline.orphaned() | timeline.after_losses()).covers(episode.span);
+      return (timeline.without_witness() | timeline.after_losses()).covers(episode.span);
     case Check::kEpochOrder:  // Only the other handle knew what it had read.
-      return timeline.orphaned().touches({episode.epoch_entered, episode.epoch_entered});
+      return timeline.without_witness().touches({episode.epoch_entered, episode.epoch_entered});
     case Check::kPartingOrder:
-      return (timeline.orphaned() | timeline.after_cuts()).covers(episode.span);
+      return (timeline.without_witness() | timeline.after_cuts()).covers(episode.span);
     case Check::kUnset:  // A confined one stays on a page that the next agent cannot reach.
       return timeline.since_orphaned().covers(episode.span) &&
              (log.confined || timeline.after_losses().covers(episode.span));
@@ -147,7 +147,8 @@ void judge_episode(const Hearing& hearing, const ReaderLog& log, Check check, co
     if (check == Check::kOvershoot)
       worst = std::max(worst.value_or(Nanos{0}), ReaderLog::kOvershootLimit + episode.worst);
     std::optional<Nanos>& disorder = hearing.findings().disorder_after_loss;
-    if (check >= Check::kEpochOrder && !hearing.timeline.of(Cause::kRogue).covers(episode.span))
+    const bool is_disorder = check >= Check::kEpochOrder || check == Check::kBelowObserver;
+    if (is_disorder && !hearing.timeline.of(Cause::kRogue).covers(episode.span))
       disorder = std::max(disorder.value_or(Nanos{0}), episode.worst);
     return;
   }

@@ -29,6 +29,16 @@ SpanSet busy_spans(const Scenario& scenario, std::size_t guest) {
   return SpanSet(std::move(spans));
 }
 
+// The end of the first whole second that the agent has had for its lost files.
+Nanos mended_by(Nanos lost, const SpanSet& agent_held) {
+  Nanos mended = lost + 1s;
+  for (const Span& held : agent_held.touching({lost, Nanos::max()})) {
+    if (held.at > mended) break;
+    mended = held.until + 1s;
+  }
+  return mended;
+}
+
 }  // namespace
 
 std::string_view name(Cause cause) {
@@ -191,6 +201,7 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
       death.until = std::max(death.until, pause.until);
   }
   const SpanSet agent_dead(std::move(deaths));
+  const SpanSet agent_held = of({Cause::kPause, Cause::kAgentOutage});
   const SpanSet boots = of({Cause::kBoot, Cause::kRogue});
   std::vector<LandedFault> losses;
   std::ranges::copy_if(evidence.faults, std::back_inserter(losses), [&](const LandedFault& fault) {
@@ -203,17 +214,38 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
     if (file != nullptr && file->fault == FileLoss::Fault::kTruncated)
       after_cuts_ = after_cuts_ | SpanSet({aftermath});
     // An agent that is launched at the instant of the loss takes a moment to find its page.
-    if (!agent_dead.touches({aftermath.at - kRideThrough, aftermath.until})) continue;
+    if (!agent_dead.touches({loss.span.at - kRideThrough, mended_by(loss.span.until, agent_held)})) continue;
     // The readers are killed some time after a reboot has begun, and are new only once it is over.
     Nanos rebooted = next_boot_after(loss.span.until);
     for (const Span& boot : boots.touching({rebooted, rebooted})) rebooted = boot.until;
     since_orphaned_ = since_orphaned_ | SpanSet({{loss.span.at, rebooted}});
+    if (!may_leave_no_witness(scenario, losses, loss)) continue;
     Nanos superseded = rebooted;
     for (const LandedFault& later : losses) {
       if (later.span.at >= aftermath.until) superseded = std::min(superseded, later.span.at);
     }
-    orphaned_ = orphaned_ | SpanSet({{loss.span.at, superseded}});
+    without_witness_ = without_witness_ | SpanSet({{loss.span.at, superseded}});
   }
+}
+
+// That takes a cut, or the loss of the ceiling with both page and region, or after a jump. Faults count
+// together unless the guest has had the time to recover between them.
+bool Timeline::may_leave_no_witness(const Scenario& scenario, const std::vector<LandedFault>& losses,
+                                    const LandedFault& loss) const {
+  const auto coincides = [&](const Span& other) {
+    return other.at <= settled_after(loss.span.until) && loss.span.at <= settled_after(other.until);
+  };
+  bool ceiling = false;
+  bool region = false;
+  for (const LandedFault& other : losses) {
+    if (!coincides(other.span)) continue;
+    const auto* const file = scenario.events.at(other.event).as<FileLoss>();
+    if (file != nullptr && file->fault == FileLoss::Fault::kTruncated) return true;
+    const bool page = file != nullptr && file->file == FileLoss::File::kPage;
+    region = region || !page;
+    ceiling = ceiling || (page && file->fault == FileLoss::Fault::kRemounted);  // They share a folder.
+  }
+  return ceiling && (region || std::ranges::any_of(disruptions_.spans(), coincides));
 }
 
 void Timeline::find_doubts() {

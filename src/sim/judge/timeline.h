@@ -74,8 +74,9 @@ class Timeline {
   [[nodiscard]] const SpanSet& after_cuts() const { return after_cuts_; }
   // From each such loss that no agent lived through, until the next boot.
   [[nodiscard]] const SpanSet& since_orphaned() const { return since_orphaned_; }
-  // The same, but only while a reader may come into the epoch that this loss began.
-  [[nodiscard]] const SpanSet& orphaned() const { return orphaned_; }
+  // From each of those that may leave no file which has seen the latest time read, for as long as a reader
+  // may come into the epoch that it began.
+  [[nodiscard]] const SpanSet& without_witness() const { return without_witness_; }
 
   // The sum of the leaps with no dated marker that are being paid back at some time of the span.
   [[nodiscard]] Nanos leapt(const Span& during) const;
@@ -93,6 +94,8 @@ class Timeline {
   void find_free_stretches(Nanos length);
   void find_doubts();
   void follow_losses(const Scenario& scenario, const Evidence& evidence, std::size_t guest);
+  [[nodiscard]] bool may_leave_no_witness(const Scenario& scenario, const std::vector<LandedFault>& losses,
+                                          const LandedFault& loss) const;
   [[nodiscard]] Nanos next_boot_after(Nanos time) const;
 
   std::vector<Hindrance> hindrances_;
@@ -107,7 +110,7 @@ class Timeline {
   SpanSet after_losses_;
   SpanSet after_cuts_;
   SpanSet since_orphaned_;
-  SpanSet orphaned_;
+  SpanSet without_witness_;
 };
 
 [[nodiscard]] bool strikes(const LandedFault& fault, const Scenario& scenario, std::size_t guest);

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "sim/judge/trial.h"
-#include "support/known_bug.h"
 
 namespace cotime::sim {
 namespace {
@@ -36,9 +35,8 @@ TEST(Recovery, AMarkedJumpOfAnySizeGetsThreeSecondsAndAnUnmarkedOneTwiceItsLead)
 
 TEST(Recovery, ASmallLeapIsNotBlamedForAWaitOnASlowPath) {
   Trial trial(event("pause", 4, 5, "counter = 'running'\njump_ns = 1e6\nmarker = false"));
-  const GuestVerdict findings = trial.exchange({0s, 20s}, 3us).lapse({{5s, 9s}}).findings();
-  EXPECT_THAT(findings.missed_after_leaps, IsEmpty());
-  EXPECT_EQ(findings.not_judged.size(), 1);
+  EXPECT_THAT(trial.exchange({0s, 20s}, 3us).lapse({{5s, 9s}}).findings().missed_after_leaps, IsEmpty());
+  EXPECT_THAT(trial.broken(), ElementsAre(Promise::kRecovery));
 }
 
 TEST(Recovery, FrequentFaultsDoNotHideAGuestThatNeverSyncs) {
@@ -58,14 +56,11 @@ TEST(Recovery, TheExchangesOverruleWhatTheScenarioLeadsOneToExpect) {
   EXPECT_THAT(Trial(slow).lapse({{0s, 20s}}).exchange({0s, 20s}, 1450ns).broken(),
               ElementsAre(Promise::kRecovery));
   EXPECT_EQ(Trial(slow).lapse({{0s, 20s}}).exchange({0s, 20s}, 1900ns).findings().not_judged.size(), 1);
-  const Verdict slow_machine = Trial().lapse({{0s, 20s}}).exchange({0s, 20s}, 1900ns).verdict();
-  EXPECT_TRUE(slow_machine.held());
-  EXPECT_EQ(slow_machine.guests[0].not_judged.size(), 1);
 }
 
 TEST(Recovery, SlowExchangesAloneExcuseNoWait) {
-  known_bug("unjudged-wait-passes-for-held",
-            !Trial().lapse({{0s, 20s}}).exchange({0s, 20s}, 1900ns).verdict().held());
+  EXPECT_THAT(Trial().lapse({{0s, 20s}}).exchange({0s, 20s}, 1900ns).broken(),
+              ElementsAre(Promise::kRecovery));
 }
 
 TEST(Recovery, ABusyHostIsNoExcuse) {

@@ -3,7 +3,6 @@
 
 #include "sim/judge/shared_maxima.h"
 #include "sim/judge/trial.h"
-#include "support/known_bug.h"
 
 namespace cotime::sim {
 namespace {
@@ -384,8 +383,15 @@ TEST(Histogram, QuantilesErrHighByAtMostThreePercent) {
   }
 }
 
-TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
-  const std::string loss = event("file", 5, 5.001, "file = 'page'\nfault = 'deleted'");
+std::string lost_at_5s(const std::string& file, const std::string& fault) {
+  return event("file", 5, 5.001, "file = '" + file + "'\nfault = '" + fault + "'");
+}
+
+TEST(Epochs, KeepOrderAcrossALossUnlessNoAgentAndNoFileLivedThroughIt) {
+  const std::string folder = lost_at_5s("page", "remounted");
+  const std::string page = lost_at_5s("page", "deleted");
+  const std::string region = lost_at_5s("region", "deleted");
+  const std::string loss = folder + region;
   const std::string no_agent = event("kill", 4, 6, "process = 'agent'");
   const auto broken = [](const std::string& events, HostTime Observation::* floor) {
     return Trial(events)
@@ -399,6 +405,13 @@ TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
   EXPECT_THAT(broken(no_agent, &Observation::earlier_epochs_floor), ElementsAre(Promise::kOrder));
   EXPECT_THAT(broken(loss + no_agent, &Observation::earlier_epochs_floor), IsEmpty());
   EXPECT_THAT(broken(loss + no_agent, &Observation::floor), ElementsAre(Promise::kOrder));
+
+  const std::string jump = event("pause", 4.5, 4.6, "counter = 'frozen'");
+  const std::string both = page + region;
+  for (const std::string& some : {folder, page, region, both, both + jump})
+    EXPECT_THAT(broken(some + no_agent, &Observation::earlier_epochs_floor), ElementsAre(Promise::kOrder));
+  for (const std::string& all : {folder + jump, lost_at_5s("page", "truncated")})
+    EXPECT_THAT(broken(all + no_agent, &Observation::earlier_epochs_floor), IsEmpty());
 
   const auto rebooted_by = [&](double second) {
     return broken(loss + no_agent + event("kill", 6.5, second, "process = 'guest'"),
@@ -414,15 +427,31 @@ TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
               ElementsAre(Promise::kOrder));
 }
 
-const std::string kOrphaning =
-    event("file", 5, 5.001, "file = 'page'\nfault = 'deleted'") + event("kill", 4, 6, "process = 'agent'");
+const std::string kOrphaning = lost_at_5s("page", "remounted") + lost_at_5s("region", "deleted") +
+                               event("kill", 4, 6, "process = 'agent'");
 
-TEST(Epochs, KeepOrderAcrossALostPageIfTheCeilingIsLeft) {
-  const auto falls = [](Nanos time, Observation& seen) {
-    seen.epoch = time < 6800ms ? 7 : 8;
-    if (time == 7s) seen.earlier_epochs_floor = seen.reading.time + 1ns;
+TEST(Epochs, AnAgentThatRanForASecondAfterALossHasLivedThroughIt) {
+  const auto broken = [](const std::string& events) {
+    return Trial(lost_at_5s("page", "remounted") + lost_at_5s("region", "deleted") + events)
+        .read([](Nanos time, Observation& seen) {
+          seen.epoch = time < 6800ms ? 7 : 8;
+          if (time == 7s) seen.earlier_epochs_floor = seen.reading.time + 1ns;
+        })
+        .broken();
   };
-  known_bug("judge-excuses-any-loss-with-no-agent", !Trial(kOrphaning).read(falls).broken().empty());
+  const std::string later = event("kill", 6.1, 6.5, "process = 'agent'");
+  EXPECT_THAT(broken(later), ElementsAre(Promise::kOrder));
+  EXPECT_THAT(broken(event("kill", 5.9, 6.5, "process = 'agent'")), IsEmpty());
+  EXPECT_THAT(broken(event("hang", 4.9, 5.5, "process = 'agent'") + later), IsEmpty());
+}
+
+TEST(Epochs, AFallBelowAnObserverAfterALossWithNoAgentIsReportedToo) {
+  Trial trial(kOrphaning);
+  trial.read([](Nanos time, Observation& seen) {
+    seen.epoch = time < 6100ms ? 7 : 8;
+    if (time == 6100ms) seen.observed_floor = seen.reading.time + 5ns;
+  });
+  EXPECT_EQ(trial.verdict().guests[0].disorder_after_loss, 5ns);
 }
 
 TEST(Epochs, NoLossExcusesAHandleThatReadsBelowItsOwnLastReading) {
@@ -471,6 +500,16 @@ TEST(Epochs, AHandleThatCanFollowMustHaveATimeWithinTheLimitOfRecovery) {
     if (time < 12s) seen.reading = {HostTime{}, kUnbounded, clock::Status::kUnsynced};
   };
   EXPECT_THAT(Trial(kOrphaning).read(unset).broken(), Contains(Promise::kOrder));
+}
+
+TEST(Epochs, NotEvenAConfinedReaderMayGoBackToUnsynced) {
+  Trial trial(kOrphaning);
+  trial.read([](Nanos time, Observation& seen) {
+    if (time >= 6s)
+      seen.floor = std::exchange(seen.reading, {HostTime{}, kUnbounded, clock::Status::kUnsynced}).time;
+  });
+  trial.evidence.guests[0].readers.back().confined = true;
+  EXPECT_THAT(trial.broken(), Contains(Promise::kOrder));
 }
 
 TEST(Epochs, AConfinedReadersGapsCountUntilTheFirstLoss) {

@@ -62,5 +62,6 @@ def test_an_unmarked_freeze_in_an_outage_fails_the_run_for_the_guest_that_was_vo
     pause, = run.faults("pause")
     assert wrong["worst_excess_ns"] == pytest.approx(pause["lasted_ns"]["longest"], abs=50e6)
     assert wrong["wrong_for_ns"] < 0.7e9 + run.frozen_ns(wrong), run.output  # Until the daemon is back.
-    with run.unless_time_was_stolen(pause["at"], wrong["at"]):  # The pause may then have ended late.
+    # The pause may have ended late.
+    with run.unless_time_was_stolen(pause["at"], wrong["at"], 0.4 - wrong["wrong_for_ns"] / 1e9):
         assert wrong["wrong_for_ns"] > 0.4e9, run.output

@@ -4,6 +4,7 @@ import os
 
 import pytest
 from lab import SCENARIOS, Lab
+from stolen_time import unless_time_was_stolen
 
 
 def test_two_threads_are_apart_at_most_a_tenth_as_often_as_one(tmp_path):
@@ -17,6 +18,5 @@ def test_two_threads_are_apart_at_most_a_tenth_as_often_as_one(tmp_path):
         pytest.skip("the ratio needs real-time priority, or a core for each thread")
     # The span is the whole run. But a stolen millisecond can part the guests on one tick at most.
     excess = two["apart"] - two["ticks"] * one["share"] / 10
-    assert excess <= 1000 * run.stolen_s(0, run.report["seconds"]), run.output
-    with run.unless_time_was_stolen(0, run.report["seconds"]):
+    with unless_time_was_stolen(run.stolen_s(0, run.report["seconds"]), excess / 1000):
         assert excess <= 0, run.output

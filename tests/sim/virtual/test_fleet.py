@@ -265,10 +265,8 @@ def test_lucky_exchanges_let_no_guest_in_that_then_drops_out(tmp_path):
         assert report["worst"]["avoidable_dropouts"]["value"] == 0
 
 
-@known_bug("rounds-bunched-once-after-an-outage")
 def test_guests_that_stop_hurrying_together_are_no_herd(tmp_path):
     sim(written(tmp_path, "seconds = 120\nguests = 24\n"), "--virtual", "--random-paths", "--random-faults",
         "--seed", 7039, "--out", tmp_path)
     promises = json.loads((tmp_path / "report.json").read_text())["promises"]
-    with the_bug():
-        assert promises["no_herd"]["held"]
+    assert promises["no_herd"]["held"]

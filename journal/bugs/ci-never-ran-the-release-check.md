@@ -1,0 +1,12 @@
+# CI never ran the check of the programs as their units run them
+
+**Found by** a review of the checks. The last five runs of tests/audit/release.py had all failed, and nothing ran it again.
+
+**Fix.** `audit_release` runs `ordinary-24` with nothing beside it. A machine with fewer than 8 cores gets three guests for each. A `packaged` run now lets daemon and agents take a real-time priority, as the units do.
+
+Its two kinds of alarm were traced:
+
+- **Late recoveries,** of 3.05 to 3.67 s, with 24 guests on 4 loaded cores. Every other reader of those guests was SYNCED 0.6 s after the boot. The late one was the Python reader, whose first reading was SYNCED: its interpreter had taken 3 s to start. We left the check as it is.
+- **`audit_knows`, with `unconfirmed`.** A daemon hung, and the guest was paused before it was back. No exchange could then rule out a jump in the outage, so unknown is the true answer. The check now allows just that.
+
+**Test.** `test_only_an_outage_that_was_cut_short_may_be_unconfirmed` holds that excuse to its edges.
