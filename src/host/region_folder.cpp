@@ -37,9 +37,11 @@ platform::Descriptor RegionFolder::new_watch() {
 RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults,
                            platform::Descriptor watch)
     : folder_(std::move(folder)), faults_(faults), watch_(std::move(watch)) {
-  own();
-  despite_lost_files([this] { open_ring(); });
-  refresh();
+  despite_lost_files([this] {
+    own();
+    open_ring();
+  });
+  despite_lost_files([this] { refresh(); });
   starting_ = false;
 }
 
