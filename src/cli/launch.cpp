@@ -132,18 +132,24 @@ int supervise(std::vector<std::string> command, Nanos interval, const std::funct
   });
 
   int asked_to_stop = 0;
-  bool stopped = false;
+  Nanos stop_expected_by{};
+  int stopped = 0;  // By this signal.
   for (Nanos look_at = read_clock(CLOCK_MONOTONIC) + interval;;) {
     if (int status = 0; ::waitpid(child, &status, WNOHANG | WUNTRACED | WCONTINUED) != 0) {
       if (!WIFSTOPPED(status) && !WIFCONTINUED(status)) return status;
-      stopped = WIFSTOPPED(status);
+      stopped = WIFSTOPPED(status) ? WSTOPSIG(status) : 0;
     }
     // The shell must see us stop. But whoever has stopped only the program will continue only that.
-    if (stopped && asked_to_stop != 0) stop_by(std::exchange(asked_to_stop, 0));
+    if (stopped == SIGSTOP && read_clock(CLOCK_MONOTONIC) > stop_expected_by) asked_to_stop = 0;
+    if (stopped != 0 && asked_to_stop != 0) stop_by(std::exchange(asked_to_stop, 0));
     siginfo_t sent{};
     const timespec left = to_timespec(std::max(look_at - read_clock(CLOCK_MONOTONIC), Nanos{}));
     const int signal = ::sigtimedwait(&awaited, &sent, &left);
-    if (signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU) asked_to_stop = signal;
+    if (signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU) {
+      asked_to_stop = signal;
+      // The program may ignore it, or tidy up and then stop itself.
+      stop_expected_by = read_clock(CLOCK_MONOTONIC) + std::chrono::seconds{3};
+    }
     if (signal == SIGCONT) asked_to_stop = 0;
     if (signal > 0) {
       pass_on(sent, child);

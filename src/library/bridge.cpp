@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "library/scales.h"
 
@@ -17,7 +18,11 @@ cotime_reading as_taken(const cotime_stamp& stamp) {
 }  // namespace
 
 Bridge::Bridge(Reader& reader, KernelClock& kernel, double limit)
-    : reader_(reader), kernel_(kernel), limit_(limit / (1 - limit)), setting_(kernel.setting()) {
+    : reader_(reader),
+      kernel_(kernel),
+      limit_(limit / (1 - limit)),
+      setting_(kernel.setting()),
+      at_boot_(kernel.at_boot()) {
   take_pair();
 }
 
@@ -92,10 +97,13 @@ void Bridge::take_pair() {
   if (kernel_.was_set() || setting_before != setting_ || setting_after != setting_ ||
       next.kernel < last.kernel ||
       (since && std::abs(since->gain) > since->first_error + since->last_error + since->slack)) {
-    // Between two steps the clock may have shown any earlier time. So those all lose their bounds.
+    // A stamp may be older than the bridge, so all that the clock has shown since the boot lose their bounds.
     const Nanos set_back = std::max(setting_ - std::min(setting_before, setting_after), Nanos::zero());
     const Int128 reached = std::min<Int128>(Int128{next.kernel} + set_back.count(), INT64_MAX);
-    doubtful_until_ = std::max({doubtful_until_, last.kernel, static_cast<std::int64_t>(reached)});
+    const Doubt shown{std::exchange(at_boot_, kernel_.at_boot()).count(),
+                      std::max(last.kernel, static_cast<std::int64_t>(reached))};
+    if (shown.until < doubt_.from) later_doubt_.add(std::exchange(doubt_, {}));
+    doubt_.add(shown);
     oldest_ = taken_;
   }
   setting_ = setting_before;
@@ -133,7 +141,7 @@ void Bridge::from_kernel(std::span<const std::int64_t> times, cotime_reading* re
       const std::uint64_t next = first_after(oldest_, &Pair::kernel, time);
       if (next > oldest_ && next < taken_) around = link(pair(next - 1), pair(next)).value_or(Link{});
     }
-    *readings++ = elapsed() < around.length && time > doubtful_until_
+    *readings++ = elapsed() < around.length && !doubt_.has(time) && !later_doubt_.has(time)
                       ? around.at(time - around.kernel)
                       : guess(Int128{time} - newest.kernel + newest.time);
   }

@@ -6,6 +6,7 @@
 
 #include <cotime.h>
 
+#include <algorithm>
 #include <array>
 #include <span>
 
@@ -50,6 +51,15 @@ class Bridge {
     [[nodiscard]] cotime_reading at(std::int64_t elapsed) const;
   };
 
+  // Times that the kernel's clock may have shown under an earlier setting.
+  struct Doubt {
+    std::int64_t from = INT64_MAX;
+    std::int64_t until = INT64_MIN;
+
+    void add(const Doubt& other) { *this = {std::min(from, other.from), std::max(until, other.until)}; }
+    [[nodiscard]] bool has(std::int64_t time) const { return time <= until && time >= from; }
+  };
+
   void take_pair();
   [[nodiscard]] const Pair& pair(std::uint64_t number) const { return pairs_[number % kPairs]; }
   // Empty unless both have a bound, with no disruption from the first to the last.
@@ -63,7 +73,9 @@ class Bridge {
   KernelClock& kernel_;
   double limit_;  // On the reference's rate, by the kernel's clock.
   Nanos setting_;
-  std::int64_t doubtful_until_ = INT64_MIN;  // The kernel's clock may have shown any time up to this twice.
+  Nanos at_boot_;  // Under that setting.
+  Doubt doubt_;
+  Doubt later_doubt_;  // From before a step back to below all of it.
   cotime_reading latest_{};
   std::uint64_t narrowest_ = 0;  // Of the pairs, since the last that could not come near it.
   std::uint64_t taken_ = 0;

@@ -27,6 +27,11 @@ Nanos KernelClock::setting() const {
   }
 }
 
+Nanos KernelClock::at_boot() const {
+  const Nanos time = now();
+  return time - read_clock(CLOCK_BOOTTIME);
+}
+
 bool KernelClock::was_set() {
   const Unobtrusive unobtrusive;
   std::uint64_t rings = 0;

@@ -20,6 +20,9 @@ class KernelClock {
   // The sum of its steps, to the nanosecond, plus a constant.
   [[nodiscard]] virtual Nanos setting() const;
 
+  // What it would have shown at the guest's boot, as it is set now, or a little less.
+  [[nodiscard]] virtual Nanos at_boot() const;
+
   // Since the last call. This shows steps that cancel too, but the kernel tells it a moment late.
   [[nodiscard]] virtual bool was_set();
 

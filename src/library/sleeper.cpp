@@ -23,6 +23,8 @@ constexpr Nanos kLeastLateness = 2us;  // Below this the steps would round to no
 constexpr Nanos kStale = 50ms;
 // After that, the soonest of so many is the new median. One alone is too often disturbed.
 constexpr int kTrials = 3;
+// By default the kernel stops real-time threads that sleep for under a twentieth of the time.
+constexpr int kTimeForEachSleep = 12;
 // Several margins' worth. A clock that still has not got there is holding, and may for long.
 constexpr std::uint64_t kMostSpins = 200'000;
 
@@ -45,6 +47,9 @@ void WakeUps::learn(Nanos lateness, RawTime now) {
     trials_ = kTrials;
     median_ = kMostLateness;
   }
+  rested_until_ = std::clamp((learned_ ? rested_until_ : now + kStale) +
+                                 kTimeForEachSleep * (kShortestSleep + std::min(lateness, kMostLateness)),
+                             now - kStale, now + 2 * kStale);
   if (lateness <= kMostLateness) {
     lateness = std::max(lateness, kLeastLateness);
     median_ = trials_ > 0 ? std::min(median_, lateness) : follow_quantile(median_, lateness, 2);
@@ -61,7 +66,10 @@ Nanos WakeUps::lead(Nanos span, Punctuality punctuality, RawTime now) const {
   // A short wait gives up part of its margin to sleep for a third of its length, but never so much that a
   // usual wake-up would be late.
   const Nanos given_up = span < kShortestWait ? span / 3 : std::max(span / 3, kShortestSleep + kWarmUp);
-  return std::max(std::min(margin_, span - given_up), usual * 3 / 2) + kWarmUp;
+  const Nanos lead = std::max(std::min(margin_, span - given_up), usual * 3 / 2) + kWarmUp;
+  // A late tick does less harm than the throttle, which stops the core's other real-time threads too.
+  const bool must_sleep = !stale(now) && now > rested_until_ && span >= kShortestWait;
+  return must_sleep ? std::min(lead, span - kShortestSleep) : lead;
 }
 
 Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctuality) {

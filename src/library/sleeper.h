@@ -45,6 +45,7 @@ class WakeUps {
   Nanos margin_ = 4 * median_;  // One wake-up in 200 is later.
   int trials_ = 0;              // How many more wake-ups a new median still needs.
   std::optional<RawTime> learned_;
+  RawTime rested_until_{};  // Its sleeps so far keep the kernel's throttle off it until then.
 };
 
 // One approach to one deadline. It starts as zeros.

@@ -81,7 +81,7 @@ struct Ledger {
   // These two are on the program's clock: a leader's next tick, and when its steps so far are paid off.
   std::atomic<std::int64_t> lead_due;
   std::atomic<std::int64_t> paid_off;
-  std::atomic<std::int64_t> stepped_for;  // The grid of the last loop that stepped it.
+  std::atomic<std::uint64_t> stepped_for;  // The highest bits of the grids of the loops that have stepped it.
   std::atomic<double> drift;  // The share by which the kernel's clock is faster than the schedule's.
   std::atomic<bool> trusted;  // At the command's last look.
 

@@ -87,17 +87,19 @@ void Pace::resign(std::int64_t due) const {
   ledger_.lead_due.compare_exchange_strong(due, 0);
 }
 
-// Two periods at once, and then as much as Linux lets a clock drift.
+// Two periods at once, and then as much as Linux lets a clock drift. Slower loops must not use up a fast
+// one's means, so each power of two among the periods has one step in any case.
 bool Pace::afford(std::int64_t period, std::int64_t step, std::int64_t now) const {
   constexpr std::int64_t kTimeForEach = 2000;
   if (step == 0) return true;
   now -= ahead_;
-  const std::int64_t owed =
-      grid(period) < ledger_.stepped_for ? 0 : std::max<std::int64_t>(ledger_.paid_off - now, 0);
-  if (owed / kTimeForEach + step > 2 * grid(period)) return false;
-  ledger_.paid_off = now + owed + step * kTimeForEach;
-  ledger_.stepped_for = grid(period);
-  return true;
+  const std::uint64_t size = std::bit_floor(static_cast<std::uint64_t>(grid(period)));
+  const bool is_first = (ledger_.stepped_for.fetch_or(size) & size) == 0;
+  for (std::int64_t paid_off = ledger_.paid_off;;) {
+    const std::int64_t owed = std::max<std::int64_t>(paid_off - now, 0);
+    if (!is_first && owed / kTimeForEach + step > 2 * grid(period)) return false;
+    if (ledger_.paid_off.compare_exchange_weak(paid_off, now + owed + step * kTimeForEach)) return true;
+  }
 }
 
 // The clock steps forward to the next shift that is in step. But one that was in step is as likely to have

@@ -15,7 +15,7 @@ constexpr std::int64_t kSecond = 1'000'000'000;
 constexpr std::array kMovedClocks{CLOCK_MONOTONIC, CLOCK_MONOTONIC_COARSE, CLOCK_BOOTTIME};
 static_assert(kMovedClocks.size() == std::tuple_size_v<decltype(Ledger::latest)>);
 
-constinit thread_local bool asked = false;
+constinit thread_local std::uint64_t readings = 0;
 
 std::size_t place_of(clockid_t clock) {
   return std::ranges::find(kMovedClocks, clock) - kMovedClocks.begin();
@@ -57,7 +57,7 @@ std::int64_t program_now(clockid_t clock) {
   return no_earlier_than_read(clock, kernel + program_offset());
 }
 
-bool has_read_clock() { return std::exchange(asked, false); }
+std::uint64_t clock_readings() { return readings; }
 
 std::int64_t program_offset() { return ledger()->offset; }
 
@@ -80,7 +80,7 @@ int sleep_until(clockid_t clock, const timespec* deadline) {
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 COTIME_REPLACES int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (!cotime::run::is_moved(clock)) return COTIME_NEXT(clock_gettime)(clock, time);
-  cotime::run::asked = true;
+  ++cotime::run::readings;
   *time = cotime::to_timespec(cotime::Nanos{cotime::run::program_now(clock)});
   return 0;
 }

@@ -23,8 +23,8 @@ namespace cotime::run {
 // For a clock that is moved. It stands rather than go back.
 [[nodiscard]] std::int64_t program_now(clockid_t clock);
 
-// Whether this thread has asked for the time since the last call.
-[[nodiscard]] bool has_read_clock();
+// How often this thread has asked for the time.
+[[nodiscard]] std::uint64_t clock_readings();
 
 // Of the program's clocks from the kernel's.
 [[nodiscard]] std::int64_t program_offset();
@@ -35,12 +35,17 @@ namespace cotime::run {
 // From now on, the program's CLOCK_MONOTONIC reads no less.
 void reach(std::int64_t time);
 
+// A loop that does not lead fires after its deadline. If this thread's time counts from that deadline, it is
+// put off by as much.
+[[nodiscard]] std::int64_t with_loops_delay(std::int64_t time);
+
 // Calls `wait` with the deadline as the kernel has it, and again if that times out early by the program's
 // clock. `wait` returns 0 or an errno.
 template <class Wait>
 int wait_until(clockid_t clock, const timespec* deadline, Wait wait) {
-  const auto due = is_moved(clock) ? plain_time(deadline) : std::nullopt;
+  auto due = is_moved(clock) ? plain_time(deadline) : std::nullopt;
   if (!due) return wait(deadline);
+  if (clock == CLOCK_MONOTONIC) due = with_loops_delay(*due);
   for (;;) {
     const timespec translated = for_kernel(*due);
     const int result = wait(&translated);

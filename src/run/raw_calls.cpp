@@ -10,6 +10,12 @@
 #include "run/timer.h"
 #include "run/timer_clock.h"
 
+// NOLINTBEGIN(bugprone-reserved-identifier): the C library runs such a cleanup at a handler's longjmp() too.
+extern "C" void _pthread_cleanup_push(_pthread_cleanup_buffer* buffer, void (*routine)(void*),
+                                      void* argument);
+extern "C" void _pthread_cleanup_pop(_pthread_cleanup_buffer* buffer, int execute);
+// NOLINTEND(bugprone-reserved-identifier)
+
 namespace cotime::run {
 namespace {
 
@@ -101,8 +107,11 @@ class RawCall {
   static long uncancelled(Call call) {
     int usual = 0;
     ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &usual);
+    _pthread_cleanup_buffer restorer{};
+    _pthread_cleanup_push(
+        &restorer, [](void* state) { ::pthread_setcancelstate(*static_cast<int*>(state), nullptr); }, &usual);
     const long result = call();
-    ::pthread_setcancelstate(usual, nullptr);
+    _pthread_cleanup_pop(&restorer, 1);
     return result;
   }
 

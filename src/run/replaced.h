@@ -1,8 +1,11 @@
 // The C library's calls that this library replaces, and how it passes one on.
 #pragma once
 
+#include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
+#include <sys/epoll.h>
+#include <sys/select.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
@@ -12,15 +15,39 @@
 #include <ctime>
 #include <string_view>
 
-// NOLINTNEXTLINE(bugprone-reserved-identifier): what a fortified program calls for read().
+// NOLINTBEGIN(bugprone-reserved-identifier): what a fortified program calls.
 extern "C" ssize_t __read_chk(int file, void* buffer, size_t size, size_t room);
+extern "C" int __poll_chk(pollfd* files, nfds_t count, int milliseconds, size_t room);
+extern "C" int __ppoll_chk(pollfd* files, nfds_t count, const timespec* span, const sigset_t* mask,
+                           size_t room);
+// NOLINTEND(bugprone-reserved-identifier)
 
 namespace cotime::run {
 
-constexpr auto kPassedOn = std::to_array<std::string_view>(
-    {"__read_chk", "clock_gettime", "clock_nanosleep", "pthread_clockjoin_np", "pthread_cond_clockwait",
-     "pthread_mutex_clocklock", "pthread_rwlock_clockrdlock", "pthread_rwlock_clockwrlock", "read",
-     "sem_clockwait", "syscall", "timer_settime", "timerfd_create", "timerfd_gettime", "timerfd_settime"});
+constexpr auto kPassedOn = std::to_array<std::string_view>({"__poll_chk",
+                                                            "__ppoll_chk",
+                                                            "__read_chk",
+                                                            "clock_gettime",
+                                                            "clock_nanosleep",
+                                                            "epoll_pwait",
+                                                            "epoll_pwait2",
+                                                            "epoll_wait",
+                                                            "poll",
+                                                            "ppoll",
+                                                            "pselect",
+                                                            "pthread_clockjoin_np",
+                                                            "pthread_cond_clockwait",
+                                                            "pthread_mutex_clocklock",
+                                                            "pthread_rwlock_clockrdlock",
+                                                            "pthread_rwlock_clockwrlock",
+                                                            "read",
+                                                            "select",
+                                                            "sem_clockwait",
+                                                            "syscall",
+                                                            "timer_settime",
+                                                            "timerfd_create",
+                                                            "timerfd_gettime",
+                                                            "timerfd_settime"});
 
 consteval std::size_t place_of_call(std::string_view name) {
   std::size_t place = 0;

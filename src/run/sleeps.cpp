@@ -1,4 +1,6 @@
 // The program's sleeps.
+#include <utility>
+
 #include "base/kernel_clocks.h"
 #include "run/loop.h"
 #include "run/program_clock.h"
@@ -23,17 +25,27 @@ class Sleeper {
     if (rhythm_.note(deadline)) learn(now);
     // The other sleeps of each period are as exact, but only one is the tick.
     const bool is_tick = loop_.continues_at(deadline);
-    if (is_tick) last_tick_ = deadline;
+    if (is_tick) last_tick_ = deadline, readings_at_tick_ = clock_readings();
     if (is_tick || counts_from_tick(deadline)) return wait(deadline, is_tick);
     loop_.count_off_schedule();
     const timespec due = to_timespec(Nanos{deadline});
     return sleep_until(CLOCK_MONOTONIC, &due);
   }
 
+  [[nodiscard]] std::int64_t with_delay(std::int64_t time) {
+    if (!is_within_period(time)) return time;
+    has_several_ = has_several_ || time < loop_.fired();
+    return has_several_ || clock_readings() == readings_at_tick_ ? time + loop_.delay() : time;
+  }
+
  private:
+  [[nodiscard]] bool is_within_period(std::int64_t time) const {
+    return time > last_tick_ && time < last_tick_ + loop_.period();
+  }
+
   // Such a sleep needs the tick's delay too. One that counts from a reading of the clock has had it.
   bool counts_from_tick(std::int64_t deadline) {
-    const bool within = deadline > last_tick_ && deadline < last_tick_ + loop_.period();
+    const bool within = is_within_period(deadline);
     const bool repeats = rhythm_.repeats_after(loop_.period());
     has_several_ = has_several_ || repeats || (within && deadline < loop_.fired());
     return repeats || (within && (has_several_ || !from_reading_));
@@ -41,7 +53,7 @@ class Sleeper {
 
   void learn(std::int64_t now) {
     const Schedule& schedule = ledger()->schedule;
-    from_reading_ = has_read_clock();
+    from_reading_ = std::exchange(readings_, clock_readings()) != clock_readings();
     loop_.note_return(now, rhythm_.repeats_after(loop_.period()));
     if (const auto beat = rhythm_.change(schedule, {loop_.period(), loop_.origin()}, now))
       loop_.start(beat->period, beat->origin);
@@ -74,6 +86,8 @@ class Sleeper {
   Rhythm rhythm_;
   Loop loop_;
   std::int64_t last_tick_ = 0;  // Its deadline.
+  std::uint64_t readings_ = 0;
+  std::uint64_t readings_at_tick_ = 0;
   bool has_several_ = false;
   bool from_reading_ = false;  // The thread read the clock before it named its last deadline.
 };
@@ -95,6 +109,8 @@ int sleep_for(clockid_t clock, const timespec* span, timespec* left) {
 }
 
 }  // namespace
+
+std::int64_t with_loops_delay(std::int64_t time) { return sleeper.with_delay(time); }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 

@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <bit>
 #include <cstring>
 
 #include "base/blocked_signals.h"
@@ -23,8 +24,17 @@ constexpr std::int64_t kLead = 300'000;
 constexpr std::int64_t kLongestWait = 2 * kLead;
 // Over a longer time that change could outgrow the lead. A read that blocks so long looks again half-way.
 constexpr std::int64_t kLongestStage = 100'000'000;
+// Over this, even the fastest slew is within the lead.
+constexpr std::int64_t kLongestUnrenewed = 2'000'000;
+// Far less than a wake-up takes.
+constexpr std::int64_t kHarmlessDrift = 2000;
 
 constinit std::array<Timer, 64> timers;
+// A bit for each that the thread has set or read, since it was forked.
+constinit thread_local struct {
+  std::uint64_t places;
+  unsigned forks;
+} served;
 constinit std::atomic<bool> any_timer;
 
 // A page to itself, which is all zeros in a forked child.
@@ -34,7 +44,7 @@ bool blocks(int file) { return (::fcntl(file, F_GETFL) & O_NONBLOCK) == 0; }
 
 bool is_ready(int file) {
   pollfd expired{file, POLLIN, 0};
-  return ::poll(&expired, 1, 0) == 1;
+  return COTIME_NEXT(poll)(&expired, 1, 0) == 1;
 }
 
 }  // namespace
@@ -120,8 +130,10 @@ std::optional<Timer::Setting> Timer::set_kernels(int file, int flags, itimerspec
              COTIME_NEXT(timerfd_gettime)(file, &probe) == 0;
     });
     result.first = !ahead ? 0 : absolute ? given - *ahead : program_now(CLOCK_MONOTONIC) + given;
+    const bool one_shot = absolute && ahead == 0 && result.period == 0;
     if (ahead)
-      setting.it_value = for_kernel(given + slack_until(result.first), absolute ? program_offset() : 0);
+      setting.it_value = for_kernel((one_shot ? with_loops_delay(given) : given) + slack_until(result.first),
+                                    absolute ? program_offset() : 0);
   }
   if (COTIME_NEXT(timerfd_settime)(file, flags, &setting, old) != 0) return std::nullopt;
   return result;
@@ -142,6 +154,10 @@ int Timer::set(int file, int flags, itimerspec setting, itimerspec* old) {
     const bool moved = placed && made->first != 0 && schedule.fits(made->period);
     if (!moved && made->period != 0) ledger()->unfit_period = made->period;
     if (placed) timer->replace(made->first, moved ? made->period : 0, *old);
+    if (const auto first = moved ? next_in_kernel(file) : std::nullopt) {
+      timer->bell_ = *first;
+      timer->plan_renewal(kernel_now());
+    }
     return 0;
   };
   itimerspec unwanted{};
@@ -156,7 +172,7 @@ void Timer::replace(std::int64_t first, std::int64_t period, itimerspec& old) {
   if (period != 0) loop_.start(period, first);
   period_ = period;
   next_ = first;
-  rings_at_ = 0;
+  rings_at_ = renewal_ = 0;
   repeated_ = false;
   set_before_ = forks_either_way();
   suspended_ = time_suspended();
@@ -210,6 +226,53 @@ void Timer::ring_at(int file, std::int64_t kernel_time) {
   const itimerspec bell{to_timespec(Nanos{period_}), for_kernel(kernel_time, before)};
   COTIME_NEXT(timerfd_settime)(file, 0, &bell, nullptr);
   bell_ = {std::max(kernel_time, before + 1), kernel_now() - before};
+  plan_renewal(before);
+}
+
+void Timer::plan_renewal(std::int64_t now) {
+  const std::int64_t left = bell_.earliest - now;
+  renewal_ = left > kLongestUnrenewed ? bell_.earliest - left / 4 : 0;
+  if (std::exchange(served.forks, forks()) != forks()) served.places = 0;
+  served.places |= std::uint64_t{1} << static_cast<unsigned>(this - timers.data());
+}
+
+// It leaves a timer alone that has rung, or that has been set through another descriptor.
+void Timer::renew_bell(int file) {
+  const KeptErrno kept;
+  renewal_ = 0;  // A reading of the clock may poll too.
+  const Fix fix = take_fix();
+  const Lock lock(*this);
+  const auto next = is_set_in_kernel(file) ? next_in_kernel(file) : std::nullopt;
+  if (!next || std::abs(next->earliest - bell_.earliest) > next->width + bell_.width) return;
+  if (rings_at_ != 0) {
+    loop_.follow(fix);
+    return ring_for_next(file, fix, false);
+  }
+  ring_at(file, next_ - program_offset() + slack_until(next_));
+  rings_at_ = 0;
+}
+
+std::optional<std::int64_t> Timer::renew_bells() {
+  constexpr std::int64_t kGrain = 1'000'000;
+  std::optional<std::int64_t> soonest;
+  for (auto places = served.forks == forks() ? served.places : 0; places != 0; places &= places - 1) {
+    Timer& timer = timers[std::countr_zero(places)];
+    if (const std::int64_t due = timer.renewal_; due != 0 && due - kernel_now() < kGrain)
+      timer.renew_bell(timer.file_);
+    if (const std::int64_t due = timer.renewal_)
+      soonest =
+          std::min(soonest.value_or(INT64_MAX), std::max((due - kernel_now()) / kGrain * kGrain, kGrain));
+  }
+  return soonest;
+}
+
+std::optional<Timer::Bell> Timer::next_in_kernel(int file) {
+  itimerspec setting{};
+  const std::int64_t before = kernel_now();
+  COTIME_NEXT(timerfd_gettime)(file, &setting);
+  const std::int64_t width = kernel_now() - before;
+  const std::int64_t left = plain_time(&setting.it_value).value_or(0);
+  return left != 0 ? std::optional(Bell{before + left, width}) : std::nullopt;
 }
 
 // The program may set the timer through a duplicate of its descriptor, or in another process. With the same
@@ -218,13 +281,9 @@ void Timer::ring_at(int file, std::int64_t kernel_time) {
 // Another process may also read it. That one sets nearly the same bells, and the kernel's `rings` leave out
 // its expiries.
 bool Timer::adopt_others_setting(int file, std::uint64_t rings) {
-  if (rings_at_ == 0) return false;
-  itimerspec setting{};
-  const std::int64_t before = kernel_now();
-  COTIME_NEXT(timerfd_gettime)(file, &setting);
-  const std::int64_t width = kernel_now() - before;
-  const std::int64_t next = before + plain_time(&setting.it_value).value_or(0);
-  if (next == before || time_suspended() - suspended_ > kHarmlessStep) return false;
+  const auto found = rings_at_ != 0 ? next_in_kernel(file) : std::nullopt;
+  if (!found || time_suspended() - suspended_ > kHarmlessStep) return false;
+  const auto [next, width] = *found;
   const std::int64_t leeway = is_shared() ? std::min(kLead, period_ / 8) : 0;
   const std::int64_t since_bell = next + width + leeway - bell_.earliest;
   const std::int64_t doubt = width + bell_.width + 2 * leeway;
@@ -234,18 +293,34 @@ bool Timer::adopt_others_setting(int file, std::uint64_t rings) {
       next_ += others * period_, loop_.stop(0);
     return false;
   }
-  setting = {};
+  itimerspec setting{};
   replace(next + width + program_offset(), period_, setting);
   return true;
 }
 
-void Timer::ring_for_next(int file, const Fix& fix, bool in_stages) {
+std::int64_t Timer::time_to_bell(const Fix& fix) {
   const Aim aim = loop_.aim_at(next_, fix);
   std::int64_t left = aim.left;
   rings_at_ = fix.kernel;  // It counts among the timers that run.
   if (aim.on_tick) left += drift_over(left) - (spins_ ? bell_lead(fix.kernel) : 0);
   if (!aim.on_tick) left += slack_until(aim.time);
+  return left;
+}
+
+void Timer::ring_for_next(int file, const Fix& fix, bool in_stages) {
+  const std::int64_t left = time_to_bell(fix);
   ring_at(file, fix.kernel + (in_stages && left > kLongestStage ? left / 2 : left));
+}
+
+// A setting takes microseconds. So with little time to spare, the kernel's timer runs on until it has
+// drifted.
+void Timer::ring_after(int file, const Fix& fix, std::uint64_t rings) {
+  const bool runs_on = !spins_ && rings_at_ != 0 && period_ <= kLongestUnrenewed;
+  const std::int64_t by_itself = bell_.earliest + static_cast<std::int64_t>(rings) * period_;
+  const std::int64_t wanted = fix.kernel + time_to_bell(fix);
+  if (!runs_on || std::abs(by_itself - wanted) > kHarmlessDrift || bell_.width > kLeastSpare / 8)
+    return ring_at(file, wanted);
+  rings_at_ = bell_.earliest = by_itself;
 }
 
 void Timer::ring_again(int file, bool in_stages) {
@@ -300,7 +375,7 @@ Timer::Due Timer::take(int file, std::uint64_t rings, const Fix& fix, bool in_st
   loop_.keep_lead(aim.time);
   loop_.pass_to(next_ - period + loop_.delay());
   spins_ = period > kLeastSpare && has_time_to_spin(aim.left - since_fix);
-  ring_for_next(file, fix, false);
+  ring_after(file, fix, rings);
   // On CLOCK_BOOTTIME the kernel's count takes in a suspend.
   const std::int64_t slept = time_suspended() - suspended_;
   if (slept >= period) {

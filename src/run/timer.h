@@ -24,6 +24,10 @@ class Timer {
   [[nodiscard]] int get(int file, itimerspec* setting);
   [[nodiscard]] ssize_t read(int file, void* buffer, std::size_t size);
 
+  // Sets the bells of this thread's timers again where that is due. Gives the time until the next is, in
+  // whole ms.
+  [[nodiscard]] static std::optional<std::int64_t> renew_bells();
+
   // Its number has come to mean another timer.
   void forget(int file);
 
@@ -31,6 +35,11 @@ class Timer {
   class Lock;
   struct Due;
   struct Setting;
+  // The kernel's clock shows a time in this span at an expiry.
+  struct Bell {
+    std::int64_t earliest;
+    std::int64_t width;
+  };
   enum class Answer : std::uint8_t { kGiven, kNotYet, kInterrupted };
 
   [[nodiscard]] static Timer* find_place(int file);
@@ -38,6 +47,7 @@ class Timer {
   [[nodiscard]] static std::optional<Setting> set_kernels(int file, int flags, itimerspec setting,
                                                           itimerspec* old);
 
+  [[nodiscard]] static std::optional<Bell> next_in_kernel(int file);
   [[nodiscard]] bool is_set_in_kernel(int file) const;
   [[nodiscard]] bool is_cancelled(int file) const;
   void replace(std::int64_t first, std::int64_t period, itimerspec& old);
@@ -45,7 +55,11 @@ class Timer {
   void ring_at(int file, std::int64_t kernel_time);
   [[nodiscard]] bool adopt_others_setting(int file, std::uint64_t rings);
   [[nodiscard]] bool is_shared() const;
+  [[nodiscard]] std::int64_t time_to_bell(const Fix& fix);
   void ring_for_next(int file, const Fix& fix, bool in_stages);
+  void ring_after(int file, const Fix& fix, std::uint64_t rings);
+  void plan_renewal(std::int64_t now);
+  void renew_bell(int file);
   void ring_again(int file, bool in_stages);
   [[nodiscard]] bool has_time_to_spin(std::int64_t left);
   [[nodiscard]] Due take(int file, std::uint64_t rings, const Fix& fix, bool in_stages);
@@ -56,13 +70,11 @@ class Timer {
   std::atomic<std::uint64_t> settings_ = 0;  // How often the program has set it.
   std::atomic<std::int64_t> period_ = 0;     // 0 unless the present setting is moved.
   std::atomic<std::int64_t> rings_at_ = 0;   // On the kernel's clock. 0 while the program's setting stands.
+  std::atomic<std::int64_t> renewal_ = 0;    // On that clock too, or 0 for none.
 
   // These are under the lock, as is every change of those above but the first.
   std::int64_t next_ = 0;  // The first expiry that has not been read, on the program's clock.
-  struct {
-    std::int64_t earliest;
-    std::int64_t width;
-  } bell_{};  // When the kernel has really put it.
+  Bell bell_{};            // When the kernel has really put it.
   std::int64_t suspended_ = 0;
   bool spins_ = false;       // Else the bell rings at the tick itself.
   bool repeated_ = false;    // An expiry of this setting has been read.

@@ -28,6 +28,7 @@ struct Steered : KernelClock {
     return time;
   }
   [[nodiscard]] Nanos setting() const override { return steps; }
+  [[nodiscard]] Nanos at_boot() const override { return 1'800'000'000s - 10s + steps; }
   [[nodiscard]] bool was_set() override { return std::exchange(told, false); }
 
   void pass(Nanos span) {
@@ -128,10 +129,13 @@ TEST_F(Bridged, NorDoesOneFromTheFuturePassForALaterOne) {
   known_bug("bridge-cannot-see-between-steps", std::abs(reading.time_ns - early.truth) <= reading.error_ns);
 }
 
-TEST_F(Bridged, TimesFromBeforeItsFirstPairHaveABoundAfterAStepBack) {
+TEST_F(Bridged, TimesFromBeforeTheBootHaveABoundAfterAStepBack) {
   batch([&] { kernel.step(-1h); });
   for (int turn = 0; turn < 10; ++turn) batch();
-  known_bug("bridge-is-blind-after-a-step-back", !distrusted(batch()));
+  EXPECT_EQ(batch().status, COTIME_SYNCED);
+  batch([&] { kernel.step(-5ms); });
+  for (int turn = 0; turn < 5; ++turn) EXPECT_TRUE(distrusted(batch()));
+  EXPECT_EQ(batch().status, COTIME_SYNCED);
 }
 
 TEST_F(Bridged, TimesThatComeTwiceHaveNoBound) {

@@ -269,7 +269,8 @@ TEST(WakeUps, ALoopWith50UsToSpareSleepsEnoughForTheThrottle) {
     return asleep;
   };
   ASSERT_GE(asleep_in_a_second(100us), 50ms);
-  known_bug("loop-with-45us-spare-hardly-sleeps", asleep_in_a_second(50us) >= 50ms);
+  EXPECT_GE(asleep_in_a_second(50us), 50ms);
+  EXPECT_LE(asleep_in_a_second(50us), 100ms);
 }
 
 TEST(WakeUps, AShortWaitTriesThreeSleepsThatAreLongEnoughToBlock) {

@@ -1,11 +1,12 @@
 // Under `cotime run`, tries every timed wait on a clock that has long drifted from the kernel's. It plays the
 // leading loop itself: the offset starts at ARGUMENT seconds, and falls by a fifth of the time that passes.
 // A deadline that reaches the kernel as it is makes this hang or exit 1.
-// A second argument, "poll" or "direct", makes it try only a wait that is known to fail.
+// A second argument, "poll" or "direct", makes it try only those waits.
 #include <linux/futex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
@@ -37,13 +38,17 @@ void require(bool holds, const char* what) {
   ::_exit(1);
 }
 
-void start_drift(std::chrono::nanoseconds offset) {
+cotime::run::Ledger* map_ledger() {
   const char* const words = std::getenv(cotime::run::kLedgerVariable);
   int file = -1;
   std::istringstream(words != nullptr ? words : "") >> file >> file;
   void* memory = ::mmap(nullptr, sizeof(cotime::run::Ledger), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   require(memory != MAP_FAILED, "the ledger");
-  auto* const ledger = static_cast<cotime::run::Ledger*>(memory);
+  return static_cast<cotime::run::Ledger*>(memory);
+}
+
+void start_drift(std::chrono::nanoseconds offset) {
+  auto* const ledger = map_ledger();
   ledger->offset = offset.count();
   std::thread([=] {
     for (const auto start = cotime::read_clock(CLOCK_MONOTONIC_RAW);; ::usleep(200))
@@ -64,12 +69,40 @@ void check_order_between_threads() {
   pass_on();
 }
 
-void poll_a_slow_timer() {
+// Each expiry is put off by 10 ms after the timer has been set, and before the wait begins.
+void poll_a_slow_timer(cotime::run::Ledger& ledger) {
   pollfd bell{::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), POLLIN, 0};
-  const itimerspec setting{to_timespec(1s), to_timespec(1s)};
-  require(::timerfd_settime(bell.fd, 0, &setting, nullptr) == 0, "a setting");
-  for (std::uint64_t round = 0, count = 0; round < 5 && ::poll(&bell, 1, -1) == 1; ++round)
-    require(::read(bell.fd, &count, sizeof count) > 0, "poll");
+  const int set = ::epoll_create1(0);
+  epoll_event event{.events = EPOLLIN | EPOLLET};
+  ::epoll_ctl(set, EPOLL_CTL_ADD, bell.fd, &event);
+  fd_set files{};
+  const auto asked = [&] { return FD_SET(bell.fd, &files), &files; };
+  const timespec minute = to_timespec(1min);
+  timeval left{.tv_sec = 60};
+  const itimerspec setting{to_timespec(100ms), to_timespec(100ms)};
+  for (const auto& wait : std::initializer_list<std::function<int()>>{
+           [&] { return ::poll(&bell, 1, -1); }, [&] { return ::ppoll(&bell, 1, &minute, nullptr); },
+           [&] { return ::epoll_wait(set, &event, 1, 60'000); },
+           [&] { return ::epoll_pwait(set, &event, 1, -1, nullptr); },
+           [&] { return ::select(bell.fd + 1, asked(), nullptr, nullptr, &left); },
+           [&] { return ::pselect(bell.fd + 1, asked(), nullptr, nullptr, nullptr, nullptr); }}) {
+    const auto gives_an_expiry = [&] {
+      std::uint64_t count = 0;
+      ledger.offset -= std::chrono::nanoseconds{10ms}.count();
+      require(wait() == 1, "a wait for the timer");
+      return ::read(bell.fd, &count, sizeof count) > 0;
+    };
+    // A stall may keep the thread from setting it again in time.
+    for (int tries = 0;; require(++tries < 10, "poll")) {
+      require(::timerfd_settime(bell.fd, 0, &setting, nullptr) == 0, "a setting");
+      const bool first = gives_an_expiry();
+      if (first && gives_an_expiry()) break;
+    }
+  }
+  require(left.tv_sec < 60, "the time that is left");
+  pollfd never{-1, POLLIN, 0};
+  const auto before = Clock::now();
+  require(::poll(&never, 1, 150) == 0 && Clock::now() - before >= 150ms, "a time-out");
 }
 
 // As io_uring's time-outs do, its deadline passes through no call of the C library.
@@ -91,9 +124,10 @@ int main(int argc, char** argv) {
   ::sigemptyset(&alarm);
   ::sigaddset(&alarm, SIGALRM);
   ::sigprocmask(SIG_BLOCK, &alarm, nullptr);
-  start_drift(std::chrono::seconds{std::stol(argv[1])});
+  const bool polls = argc > 2 && argv[2] == std::string("poll");
+  if (!polls) start_drift(std::chrono::seconds{std::stol(argv[1])});
   if (argc > 2) {
-    argv[2] == std::string("poll") ? poll_a_slow_timer() : sleep_directly();
+    polls ? poll_a_slow_timer(*map_ledger()) : sleep_directly();
     ::_exit(0);
   }
   check_order_between_threads();

@@ -1,7 +1,10 @@
 // sleep_cases CASE [ARGUMENT]...: programs with loops that sleep. See plain.h.
 #include <dlfcn.h>
 #include <poll.h>
+#include <semaphore.h>
+#include <sys/syscall.h>
 
+#include <csetjmp>
 #include <thread>
 #include <vector>
 
@@ -26,6 +29,20 @@ Nanos loop(Nanos& deadline, Nanos period, int ticks) {
 void loop_beside(Nanos deadline, Nanos period) {
   std::thread([=]() mutable { loop(deadline, period, INT32_MAX); }).detach();
   std::this_thread::sleep_for(20 * period);
+}
+
+void end_pulse_at(Nanos end) {
+  if (arguments.at(0) == "sleep") return sleep_to(end);
+  if (arguments[0] == "timer") {
+    static const int timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+    set_timer(timer, end, 0s, TFD_TIMER_ABSTIME);
+    expiries(timer);
+    return;
+  }
+  const timespec due = to_timespec(end);
+  sem_t empty;
+  ::sem_init(&empty, 0, 0);
+  ::sem_clockwait(&empty, CLOCK_MONOTONIC, &due);
 }
 
 void same_deadlines() {
@@ -144,10 +161,36 @@ void pulses() {
   loop(deadline, 10ms, 3);
   for (Nanos width = 2ms; width < 9ms; width += 700us) {
     sleep_to(deadline += 10ms);
-    sleep_to(deadline + width);
+    end_pulse_at(deadline + width);
     const Nanos tick = (deadline - lead() - 100us) / 10ms * 10ms + 10ms;
     require(truth() > tick + width - 1100us, "a pulse was cut short");
   }
+}
+
+// As a stepper does on its ramp.
+void speeds_up() {
+  const Nanos before = lead();
+  Nanos deadline{};
+  for (Nanos period = 30ms; period > 17ms; period -= 1ms)
+    loop(deadline = time_with_phase(period, period - 1ms), period, 4);
+  require(lead() - before < 62ms, "the clock gained at each change of the period");
+}
+
+void jumps_out() {
+  static sigjmp_buf back;
+  Nanos deadline = now();
+  loop(deadline, 1ms, 4);
+  // NOLINTBEGIN(cert-err52-cpp)
+  handle(SIGALRM, [](int) { ::siglongjmp(back, 1); });
+  if (sigsetjmp(back, 1) == 0) {
+    const timespec minute = to_timespec(1min);
+    ::ualarm(100'000, 0);
+    ::syscall(SYS_nanosleep, &minute, nullptr);
+  }
+  // NOLINTEND(cert-err52-cpp)
+  int state = 0;
+  ::pthread_setcancelstate(PTHREAD_CANCEL_ENABLE, &state);
+  require(state == PTHREAD_CANCEL_ENABLE, "the thread can no longer be cancelled");
 }
 
 void begins_again_beside_its_like() {
@@ -196,6 +239,8 @@ int main(int argc, char** argv) {
                    {"several_sleeps", several_sleeps},
                    {"crowded", crowded},
                    {"pulses", pulses},
+                   {"speeds_up", speeds_up},
+                   {"jumps_out", jumps_out},
                    {"begins_again_beside_its_like", begins_again_beside_its_like},
                    {"fraction", fraction},
                    {"skips_at_random", skips_at_random},

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -132,6 +133,19 @@ def test_a_signal_to_stop_stops_the_program_and_then_the_command(press, stop):
         process.send_signal(signal.SIGCONT)
         assert stopped_by == stop and "State:\tT" in state
         assert process.communicate(b"typed", timeout=60)[0] == b"typed"
+
+
+def test_a_signal_to_stop_that_the_program_ignored_does_not_stop_the_command_later(press):
+    with subprocess.Popen(wrapped(press, "sh", "-c", "trap '' TSTP; echo $$; exec cat"), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, preexec_fn=os.setpgrp) as process:
+        program = int(process.stdout.readline())
+        process.send_signal(signal.SIGTSTP)
+        time.sleep(5)
+        os.kill(program, signal.SIGSTOP)
+        time.sleep(0.3)
+        state = Path(f"/proc/{process.pid}/status").read_text()
+        os.killpg(process.pid, signal.SIGCONT)
+    assert "State:\tT" not in state
 
 
 def test_ctrl_c_reaches_the_program_once(press):

@@ -28,7 +28,8 @@ def start_locked(plant, *words):
 
 @pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "begins_again_beside_its_like", "stages",
                                   "executes", "little_to_spare", "fast_after_slow", "crowded 20", "crowded 1",
-                                  "pulses"])
+                                  "pulses sleep", "pulses semaphore", "pulses timer", "speeds_up",
+                                  "jumps_out"])
 def test_loops_that_sleep(press, case):
     assert report_of(press, SLEEPS, *case.split())["loops"]
 
@@ -36,9 +37,14 @@ def test_loops_that_sleep(press, case):
 @pytest.mark.parametrize("case", ["set_again_and_again", "read_by_many_threads", "read_by_two_processes",
                                   "forked_within_a_read", "handler_within_a_read", "stopped_within_a_read",
                                   "put_off_within_a_read", "put_off_through_a_duplicate", "little_to_spare",
-                                  "slow"])
+                                  "slow", "tight"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
+
+
+def test_a_polled_timer_is_ready_only_when_due_though_the_kernels_clock_gains_on_the_way(press):
+    run(*under_run(press, "--period=1ms", "--max-error=0", PREFIX / "tests/other_waits", "-5", "poll"),
+        timeout=60)
 
 
 @pytest.mark.parametrize("case, period", [("fraction", "80ms"), ("skips_at_random", "1ms")])

@@ -44,21 +44,10 @@ def test_a_loop_with_little_to_spare_is_on_time(press):
         assert loop["on_time"] > loop["late"]
 
 
-@pytest.mark.parametrize("way", [
-    pytest.param("poll", marks=known_bug("run-polled-timer-is-ready-too-soon")),
-    pytest.param("direct", marks=known_bug("run-direct-deadlines-are-not-moved"))])
-def test_other_waits_keep_their_contract(press, way):
-    command = under_run(press, "--period", "1ms", "--max-error", "0", PREFIX / "tests/other_waits", "-5", way)
+@known_bug("run-direct-deadlines-are-not-moved")
+def test_a_deadline_that_bypasses_the_c_library_is_kept(press):
+    command = under_run(press, "--period=1ms", "--max-error=0", PREFIX / "tests/other_waits", "-5", "direct")
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     with the_bug():
-        assert f"failed: {way}" not in result.stderr
-    assert result.returncode == 0, result.stderr
-
-
-@known_bug("run-tight-timer-takes-the-spare-time")
-def test_a_timer_with_little_to_spare_is_not_set_again_at_each_read(press):
-    command = under_run(press, "--period", "1ms", PREFIX / "tests/timer_cases", "tight")
-    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    with the_bug():
-        assert "each read sets the timer" not in result.stderr
+        assert "failed: direct" not in result.stderr
     assert result.returncode == 0, result.stderr

@@ -62,6 +62,7 @@ struct Loan {
   int programs;  // Such as asyncio's, or -1.
 };
 std::optional<Loan> loan;
+int hidden = -1;  // The program's, when a handler was last told of ours in its place.
 
 // Gives the descriptor that was set before, or nothing if Python refuses.
 std::optional<int> set_wakeup_fd(int descriptor) {
@@ -80,7 +81,8 @@ bool borrow() {
   if (!before) return false;
   const bool was_ours = *before == (loan ? loan->ours : signals.writing_end());
   // Ours is there with no loan if a handler has kept it, and the program has put it back since.
-  const Loan last = loan.value_or(Loan{-1, -1});
+  const Loan last = loan.value_or(Loan{-1, hidden});
+  if (loan && !was_ours) hidden = last.programs;
   loan = Loan{signals.writing_end(), was_ours ? last.programs : *before};
   return *before != signals.writing_end();
 }
@@ -90,6 +92,7 @@ int give_back(Loan ended) {
   auto before = set_wakeup_fd(ended.programs);
   if (!before) before = set_wakeup_fd(ended.programs = -1);  // The program has closed it.
   if (!before || *before == ended.ours) return ended.programs;
+  hidden = ended.programs;
   return set_wakeup_fd(*before) ? *before : ended.programs;  // A handler has set another.
 }
 

@@ -113,6 +113,20 @@ def test_an_early_handler_is_told_of_the_programs_own_wake_up_descriptor(clock, 
             assert told[-1] == own
 
 
+def test_the_next_wait_mends_a_descriptor_that_such_a_handler_has_put_back(clock, pipes):
+    (_, own), _ = pipes
+    told = []
+    signal.signal(signal.SIGALRM, lambda *_: told.append(signal.set_wakeup_fd(-1)))
+    for i in range(3000):
+        signal.set_wakeup_fd(own)
+        signal.setitimer(signal.ITIMER_REAL, (1 + i % 30) * 1e-6)
+        while len(told) == i:
+            clock.wait_until(clock.now().time_ns, 0, UNBOUNDED)
+        signal.set_wakeup_fd(told[-1])
+        clock.wait_until(clock.now().time_ns, 0, UNBOUNDED)
+        assert signal.set_wakeup_fd(-1) == own
+
+
 if __name__ == "__main__":
     signal.signal(signal.SIGALRM, stop)
     with Clock() as opened:
