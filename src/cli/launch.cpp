@@ -92,6 +92,15 @@ void stop_by(int signal) {
   if (::sigismember(&pending, SIGCONT) == 0) suffer(signal);
 }
 
+// systemd's watchdog and sockets are for the process that these name.
+void take_over_service() {
+  for (const char* const name : {"WATCHDOG_PID", "LISTEN_PID", "SYSTEMD_EXEC_PID"}) {
+    if (const char* const named = std::getenv(name); named != nullptr && named == std::to_string(::getppid()))
+      ::setenv(name, std::to_string(::getpid()).c_str(), 1);
+  }
+  ::unsetenv("LISTEN_PIDFDID");
+}
+
 void pass_on(const siginfo_t& sent, pid_t child) {
   // A terminal signals the program itself, but for a hang-up, of which it tells the session's leader alone.
   const bool ours_alone = sent.si_code <= 0 ? sent.si_pid != child && sent.si_pid != ::getpid()
@@ -127,6 +136,7 @@ int supervise(std::vector<std::string> command, Nanos interval, const std::funct
   ::sigprocmask(SIG_BLOCK, &awaited, &usual_mask);
   const auto usual_action = std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, the status is lost.
   const pid_t child = platform::start_program(std::move(command), [&] {
+    take_over_service();
     static_cast<void>(std::signal(SIGCHLD, usual_action));
     ::sigprocmask(SIG_SETMASK, &usual_mask, nullptr);
   });

@@ -190,11 +190,11 @@ class Cycle {
 
   // Under the hold, which it keeps unless the wait goes on. Whoever moves the schedule sets the timer by it.
   int claim(const Turn& turn, Punctuality punctuality, TickTimer* timer, cotime_tick& tick) {
-    const bool glanced = turn.rung_for != 0 && paced_.get() != kNone && parameters_.period > kGlance.count();
+    const bool glanced = turn.rung_for != 0 && paced_.get() != kNone && parameters_.period > kNotice.count();
     const bool had_no_schedule = next_.get() == kNone;
     const Prospect ahead = look(punctuality, tick);
     if (ahead.left <= 0) move_on(ahead, tick);
-    if (glanced && next_.get() != kNone) offer_unless_glanced_past(tick);
+    if (glanced) offer_unless_glanced_past(tick);
     // The timer is set already, unless this is a later tick than the thread had foreseen.
     if (ahead.result == COTIME_ON_TIME || ahead.result == COTIME_LATE) {
       if (timer == nullptr || timer->is_set_for(next_.get())) return ahead.result;
@@ -213,9 +213,15 @@ class Cycle {
     return COTIME_WAITING;
   }
 
-  // The schedule has just started, but the clock may have been trusted since the last glance.
+  // The clock may have been trusted since the last glance. The return from a private epoch is told first, as
+  // a disruption.
   void offer_unless_glanced_past(cotime_tick newest) {
-    if (newest.deadline_ns > last_.get() &&
+    if (next_.get() == kNone) {
+      const Prospect ahead = look(Punctuality::kExact, newest);
+      if (ahead.result != COTIME_WAITING || ahead.aim != kNone) return;
+      move_on(ahead, newest);
+    }
+    if (newest.deadline_ns > last_.get() && newest.deadline_ns != last_fired_.get() &&
         Nanos{read(newest.woke).on_scale.time_ns - newest.deadline_ns} <= kGlance)
       next_.set(newest.deadline_ns);
   }
@@ -310,7 +316,7 @@ class Cycle {
     } else {
       paced_.set(kNone);
       next_.set(std::max(last_.get(), tick.deadline_ns) + period);
-      if (ahead.result != COTIME_WAITING) last_.set(tick.deadline_ns);
+      if (ahead.result != COTIME_WAITING) last_.set(tick.deadline_ns), last_fired_.set(tick.deadline_ns);
     }
     if (ahead.result != COTIME_WAITING) fired_.set(ahead.result != COTIME_UNTRUSTED);
     run_.set(ahead.run);
@@ -325,7 +331,8 @@ class Cycle {
 
   // One cache line, so that a claim fetches no other.
   alignas(64) Hold hold_;
-  Hint<std::int64_t> last_{kNone};   // The deadline of the last tick given out.
+  Hint<std::int64_t> last_{kNone};        // The deadline of the last tick given out.
+  Hint<std::int64_t> last_fired_{kNone};  // It outlasts the run.
   Hint<std::int64_t> next_{kNone};   // kNone until a trusted reading starts the schedule, or starts it again.
   Hint<std::int64_t> paced_{kNone};  // On the counter: when a clock that stays untrusted is next told of.
   Hint<std::uint64_t> run_;          // These two are as they were at the last tick or start.

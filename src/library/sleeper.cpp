@@ -23,8 +23,9 @@ constexpr Nanos kLeastLateness = 2us;  // Below this the steps would round to no
 constexpr Nanos kStale = 50ms;
 // After that, the soonest of so many is the new median. One alone is too often disturbed.
 constexpr int kTrials = 3;
-// By default the kernel stops real-time threads that sleep for under a twentieth of the time.
-constexpr int kTimeForEachSleep = 12;
+// By default the kernel stops real-time threads that sleep for under a twentieth of the time. In a VM, half
+// of a short sleep still counts as running.
+constexpr int kTimeForEachSleep = 7;
 // Several margins' worth. A clock that still has not got there is holding, and may for long.
 constexpr std::uint64_t kMostSpins = 200'000;
 

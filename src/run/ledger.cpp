@@ -11,6 +11,15 @@
 #include "clock/proc_text.h"
 
 namespace cotime::run {
+namespace {
+
+constexpr ssize_t kCommonSize = offsetof(Ledger, commands_namespace);
+
+bool may_be_ledger(const struct stat& facts) {
+  return S_ISREG(facts.st_mode) && facts.st_nlink == 0 && facts.st_size >= kCommonSize;
+}
+
+}  // namespace
 
 LedgerAddress LedgerAddress::of(const char* words) {
   char* rest = nullptr;
@@ -22,7 +31,7 @@ LedgerAddress LedgerAddress::of(const char* words) {
 bool LedgerAddress::is_at(int file) const {
   struct stat facts{};
   std::uint64_t found = 0;
-  return ::fstat(file, &facts) == 0 && facts.st_size == sizeof(Ledger) &&
+  return ::fstat(file, &facts) == 0 && may_be_ledger(facts) &&
          ::pread(file, &found, sizeof found, 0) == sizeof found && found == token;
 }
 
@@ -32,7 +41,7 @@ int LedgerAddress::open() const {
   std::array<char, 64> path{};
   static_cast<void>(std::snprintf(path.data(), path.size(), "/proc/%ld/fd/%d", command, number));
   // The process may be another by now, whose file could be a device that minds being opened.
-  if (struct stat facts{}; ::stat(path.data(), &facts) != 0 || facts.st_size != sizeof(Ledger)) return -1;
+  if (struct stat facts{}; ::stat(path.data(), &facts) != 0 || !may_be_ledger(facts)) return -1;
   const int file = ::open(path.data(), O_RDWR | O_CLOEXEC);
   if (file < 0 || is_at(file)) return file;
   ::close(file);
@@ -43,9 +52,18 @@ Ledger* LedgerAddress::map() const {
   const bool inherited = is_at(number);
   const int file = open();
   if (file < 0) return nullptr;
-  void* memory = ::mmap(nullptr, sizeof(Ledger), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file, 0);
+  struct stat facts{};
+  const bool alike = ::fstat(file, &facts) == 0 && facts.st_size == sizeof(Ledger);
+  void* memory = ::mmap(nullptr, sizeof(Ledger), PROT_READ | PROT_WRITE,
+                        MAP_SHARED | MAP_POPULATE | (alike ? 0 : MAP_ANONYMOUS), file, 0);
+  auto* ledger = memory != MAP_FAILED ? static_cast<Ledger*>(memory) : nullptr;
+  if (ledger != nullptr && !alike) {
+    ledger->commands_namespace = TimeNamespace::own().value_or(TimeNamespace{});
+    ledger->trusted = true;  // No command will look.
+    if (::pread(file, memory, kCommonSize, 0) != kCommonSize) ledger = nullptr;
+  }
   if (!inherited) ::close(file);
-  return memory != MAP_FAILED ? static_cast<Ledger*>(memory) : nullptr;
+  return ledger;
 }
 
 std::optional<TimeNamespace> TimeNamespace::own() {

@@ -68,6 +68,7 @@ struct TimeNamespace {
   [[nodiscard]] static std::optional<TimeNamespace> own();
 };
 
+// Every release begins it with the same three members.
 struct Ledger {
   std::uint64_t token;  // Random, since a descriptor's number may have come to mean another file.
   Schedule schedule;
@@ -82,6 +83,11 @@ struct Ledger {
   std::atomic<std::int64_t> lead_due;
   std::atomic<std::int64_t> paid_off;
   std::atomic<std::uint64_t> stepped_for;  // The highest bits of the grids of the loops that have stepped it.
+  std::atomic<std::int64_t>
+      followed_until;  // Some loop that is late by its own clock counts as running until then.
+  // The least step that would give one of them a tick twice, and until when that one counts as running.
+  std::atomic<std::int64_t> least_slack;
+  std::atomic<std::int64_t> slack_until;
   std::atomic<double> drift;  // The share by which the kernel's clock is faster than the schedule's.
   std::atomic<bool> trusted;  // At the command's last look.
 
@@ -107,7 +113,7 @@ struct LedgerAddress {
   [[nodiscard]] bool is_at(int file) const;
   // The inherited descriptor, or else a new one, or -1.
   [[nodiscard]] int open() const;
-  // Null if it is out of reach.
+  // Null if it is out of reach. For another release's, it is a new one with the same schedule.
   [[nodiscard]] Ledger* map() const;
 };
 

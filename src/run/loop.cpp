@@ -58,17 +58,21 @@ std::optional<std::int64_t> Loop::step_to_lead(Lead lead, const Fix& fix, std::i
   const bool outranks = run.outranks(period_, lead);
   std::int64_t step = modulo(origin_ - ledger()->schedule.phase - shift, run.grid(period_));
   bool steps = true;
+  bool beside = false;
+  const std::optional<std::int64_t> slack = run.followers_slack(now);
   if (!locked_) {
     // A leader that is overdue has ended, or else has lost more already than the step will cost it.
-    steps = outranks || overdue >= step;
+    const bool has_ended = lead.period == 0 || overdue >= step;
+    steps = (outranks || has_ended) && step < slack.value_or(INT64_MAX);
+    beside = slack || !has_ended;
   } else if (wants_room_) {
     // A little in each period, so that a faster loop fires no burst.
     step = std::min(step % period_, std::max(run.grid(lead.period), kHarmlessStep));
   } else {
     // A slower one took it for ended, or had to have room.
-    steps = outranks && has_stepped_ && lead.period > period_;
+    steps = outranks && has_stepped_ && lead.period > period_ && step < slack.value_or(INT64_MAX);
   }
-  if (steps && run.afford(period_, step, now)) return step;
+  if (steps && run.afford(period_, step, now, beside)) return step;
   const bool inherits = lead.period != period_ && overdue > run.grid(period_);
   return outranks || inherits ? std::optional(0) : std::nullopt;
 }
@@ -80,12 +84,17 @@ void Loop::follow(const Fix& fix) {
   for (bool settled = false; !settled;) {
     lead = run.lead();
     shift_ = fix.trusted || locked_ ? run.follow(fix, lead, fix.trusted) : std::nullopt;
+    if (run.lead() != lead) continue;  // Its step would pass for nearly a period of drift.
     if (!fix.trusted) break;
     const std::int64_t shift = shift_.value_or(run.rough_shift(fix));
     const auto step = step_to_lead(lead, fix, shift);
     if (!step) break;
     const Lead own{period_, shift + *step};
     settled = run.take_lead(fix, lead, own);
+    // The last leader may be asleep, and does not know yet that it follows.
+    if (settled && lead.period > period_ && lead.period == run.grid(lead.period) &&
+        run.lead_due() > fix.now.time_ns + shift)
+      run.note_follower(lead.period - *step, fix.now.time_ns + shift, run.lead_due() + *step);
     has_stepped_ = has_stepped_ || (settled && !locked_);
     due_ = run.lead_due();
     lead = own;
@@ -108,9 +117,12 @@ Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
 // Its number tells its own entry from that of another loop on the same ticks. Those may come in either order.
 void Loop::keep_lead(std::int64_t time) {
   constexpr int kTicksRemembered = 8;
+  const std::int64_t now = program_now(CLOCK_MONOTONIC);
+  if ((!leads_ || delay_ != 0) && period_ == pace().grid(period_))
+    pace().note_follower(period_ - delay_, now, std::max(time, now) + 2 * period_);
   if (!leads_) return;
   const auto own_mark = static_cast<std::int64_t>(number_ % ledger()->tallies.size());
-  const std::int64_t due = std::max(time, program_now(CLOCK_MONOTONIC)) + period_ + own_mark;
+  const std::int64_t due = std::max(time, now) + period_ + own_mark;
   if (due != due_) company_ = std::max(company_ - 1, 0);
   if (pace().set_lead_due(due) != std::exchange(due_, due)) company_ = kTicksRemembered;
 }

@@ -21,7 +21,6 @@ class Loop {
 
   // That of a new object is 0.
   [[nodiscard]] std::int64_t period() const { return period_; }
-  [[nodiscard]] std::int64_t origin() const { return origin_; }
 
   [[nodiscard]] bool continues_at(std::int64_t deadline) const {
     return period_ != 0 && (deadline - origin_) % period_ == 0;

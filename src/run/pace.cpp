@@ -89,7 +89,7 @@ void Pace::resign(std::int64_t due) const {
 
 // Two periods at once, and then as much as Linux lets a clock drift. Slower loops must not use up a fast
 // one's means, so each power of two among the periods has one step in any case.
-bool Pace::afford(std::int64_t period, std::int64_t step, std::int64_t now) const {
+bool Pace::afford(std::int64_t period, std::int64_t step, std::int64_t now, bool beside) const {
   constexpr std::int64_t kTimeForEach = 2000;
   if (step == 0) return true;
   now -= ahead_;
@@ -97,9 +97,23 @@ bool Pace::afford(std::int64_t period, std::int64_t step, std::int64_t now) cons
   const bool is_first = (ledger_.stepped_for.fetch_or(size) & size) == 0;
   for (std::int64_t paid_off = ledger_.paid_off;;) {
     const std::int64_t owed = std::max<std::int64_t>(paid_off - now, 0);
-    if (!is_first && owed / kTimeForEach + step > 2 * grid(period)) return false;
-    if (ledger_.paid_off.compare_exchange_weak(paid_off, now + owed + step * kTimeForEach)) return true;
+    if (!is_first && (beside || owed / kTimeForEach + step > 2 * grid(period))) return false;
+    if (ledger_.paid_off.compare_exchange_weak(paid_off, now + owed + step * kTimeForEach)) break;
   }
+  ledger_.least_slack -= step;
+  return true;
+}
+
+void Pace::note_follower(std::int64_t slack, std::int64_t now, std::int64_t until) const {
+  raise_to(ledger_.followed_until, until - ahead_);
+  if (now - ahead_ <= ledger_.slack_until && ledger_.least_slack < slack) return;
+  ledger_.least_slack = slack;
+  ledger_.slack_until = until - ahead_;
+}
+
+// That of a loop which has ended is no more than any other's.
+std::optional<std::int64_t> Pace::followers_slack(std::int64_t now) const {
+  return now - ahead_ <= ledger_.followed_until ? std::optional(ledger_.least_slack.load()) : std::nullopt;
 }
 
 // The clock steps forward to the next shift that is in step. But one that was in step is as likely to have

@@ -63,9 +63,13 @@ class Pace {
   // Undoes that, unless another loop has set a time since.
   void resign(std::int64_t due) const;
 
-  // Loops that begin again and again must not make the clock fast. If the step is within their means, this
-  // books it.
-  [[nodiscard]] bool afford(std::int64_t period, std::int64_t step, std::int64_t now) const;
+  // Loops that begin again and again must not make the clock fast, nor ever later for others that run
+  // `beside` them. If the step is within their means, this books it.
+  [[nodiscard]] bool afford(std::int64_t period, std::int64_t step, std::int64_t now, bool beside) const;
+
+  void note_follower(std::int64_t slack, std::int64_t now, std::int64_t until) const;
+  // Empty if no follower runs.
+  [[nodiscard]] std::optional<std::int64_t> followers_slack(std::int64_t now) const;
 
   // By how much the program's clock is ahead of the schedule's timescale, give or take the fix's error.
   [[nodiscard]] std::int64_t rough_shift(const Fix& fix) const {

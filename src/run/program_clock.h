@@ -7,6 +7,8 @@
 #include <ctime>
 #include <optional>
 
+#include "run/sleeps.h"
+
 namespace cotime::run {
 
 [[nodiscard]] std::int64_t kernel_now();  // Its CLOCK_MONOTONIC.
@@ -34,10 +36,6 @@ namespace cotime::run {
 
 // From now on, the program's CLOCK_MONOTONIC reads no less.
 void reach(std::int64_t time);
-
-// A loop that does not lead fires after its deadline. If this thread's time counts from that deadline, it is
-// put off by as much.
-[[nodiscard]] std::int64_t with_loops_delay(std::int64_t time);
 
 // Calls `wait` with the deadline as the kernel has it, and again if that times out early by the program's
 // clock. `wait` returns 0 or an errno.

@@ -49,22 +49,31 @@ std::optional<Rhythm::Beat> Rhythm::slowing(const Schedule& schedule, Beat prese
   skips_by_choice_ = by_choice && (equal_steps_ > 1 || in_rounds) ? skips_by_choice_ + 1 : 0;
   if (skips_by_choice_ < kHabit) return std::nullopt;
   if (schedule.fits(steady_step())) return Beat{step(0), deadline};
-  return in_rounds ? std::optional(Beat{schedule.period, deadline}) : std::nullopt;
+  return in_rounds ? std::optional(Beat{schedule.period, round_}) : std::nullopt;
 }
 
 std::optional<Rhythm::Beat> Rhythm::change(const Schedule& schedule, Beat present, std::int64_t now) {
   const std::int64_t deadline = deadlines_[0];
-  const bool continues = present.period != 0 && (deadline - present.origin) % present.period == 0;
+  const bool repeats = repeats_after(schedule.period);
+  const bool in_round = round_ != 0 && deadline > round_ && deadline <= round_ + schedule.period;
+  if (!in_round || deadline == round_ + schedule.period) round_ = repeats ? deadline : 0;
+  const std::int64_t since_tick = deadline - present.origin;
+  const bool continues = present.period != 0 && since_tick % present.period == 0;
   if (continues && step(0) % present.period == 0) return slowing(schedule, present, now);
-  const bool one_of_several = repeats_after(present.period) && step(0) < present.period / equal_steps_;
-  const std::optional<Beat> beat = one_of_several ? std::nullopt : shortest_beat();
-  if (!beat || !schedule.fits(beat->period)) return std::nullopt;
-  if (equal_steps_ > 1) return beat;
+  // While it sleeps to every tick, whatever lies between is a part of the period, unless it is a faster loop.
+  const bool is_faster = equal_steps_ >= kHabit || step(0) >= present.period / equal_steps_;
+  if (since_tick > 0 && since_tick <= present.period && !is_faster) return std::nullopt;
+  const std::optional<Beat> beat = shortest_beat();
+  const bool fits = beat && schedule.fits(beat->period);
+  if (fits && equal_steps_ > 1) return beat;
+  if (repeats && in_round && !continues) return Beat{schedule.period, round_};
+  if (!fits) return std::nullopt;
   if (std::exchange(last_period_, beat->period) != beat->period) equal_beats_ = 0;
   // A loop that skips at random has unequal steps too, but they are whole periods or do not go on repeating.
   const bool has_several = beat->period >= schedule.period && step(0) % schedule.period != 0;
   const bool is_new = present.period != 0 && beat->period != present.period;
-  return has_several && (!is_new || equal_beats_ >= kHabit) ? beat : std::nullopt;
+  if (!has_several || (is_new && equal_beats_ < kHabit)) return std::nullopt;
+  return Beat{beat->period, continues ? deadline : beat->origin};
 }
 
 }  // namespace cotime::run

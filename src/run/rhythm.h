@@ -23,7 +23,7 @@ class Rhythm {
   [[nodiscard]] bool repeats_after(std::int64_t span) const;
 
   // Call it once for each new deadline. Gives the beat that the thread has taken up in place of `present`,
-  // whose period is 0 if there is none.
+  // whose period is 0 if there is none, and whose origin is its last tick.
   [[nodiscard]] std::optional<Beat> change(const Schedule& schedule, Beat present, std::int64_t now);
 
   // A step that has repeated too often for chance, or 0.
@@ -41,6 +41,8 @@ class Rhythm {
   std::int64_t equal_steps_ = 0;
   std::int64_t last_period_ = 0;  // Of the last beat with unequal steps,
   std::int64_t equal_beats_ = 0;  // and how many deadlines have kept to it since.
+  std::int64_t round_ =
+      0;  // The last of the longest run of deadlines that are the schedule's period apart, or 0.
   std::int64_t skips_by_choice_ = 0;
 };
 

@@ -1,4 +1,6 @@
 // The program's sleeps.
+#include "run/sleeps.h"
+
 #include <utility>
 
 #include "base/kernel_clocks.h"
@@ -22,41 +24,55 @@ class Sleeper {
   // Returns 0 or an errno.
   int sleep_to(std::int64_t deadline) {
     const std::int64_t now = program_now(CLOCK_MONOTONIC);
-    if (rhythm_.note(deadline)) learn(now);
+    if (rhythm_.note(deadline)) learn(deadline, now);
+    if (loop_.fired() == 0 && expiry_.has_in_period(deadline) && loop_.period() % expiry_.period == 0)
+      return sleep_plainly(with_delay_of(expiry_, deadline));
     // The other sleeps of each period are as exact, but only one is the tick.
     const bool is_tick = loop_.continues_at(deadline);
     if (is_tick) last_tick_ = deadline, readings_at_tick_ = clock_readings();
     if (is_tick || counts_from_tick(deadline)) return wait(deadline, is_tick);
     loop_.count_off_schedule();
+    return sleep_plainly(deadline);
+  }
+
+  void note(const Tick& expiry, bool waited) {
+    if (loop_.fired() != 0 || (!waited && expiry.period != expiry_.period)) return;
+    expiry_ = expiry;
+    readings_at_tick_ = clock_readings();
+  }
+
+  [[nodiscard]] std::int64_t with_delay(std::int64_t time) { return with_delay_of(tick(), time); }
+
+ private:
+  static int sleep_plainly(std::int64_t deadline) {
     const timespec due = to_timespec(Nanos{deadline});
     return sleep_until(CLOCK_MONOTONIC, &due);
   }
 
-  [[nodiscard]] std::int64_t with_delay(std::int64_t time) {
-    if (!is_within_period(time)) return time;
-    has_several_ = has_several_ || time < loop_.fired();
-    return has_several_ || clock_readings() == readings_at_tick_ ? time + loop_.delay() : time;
+  [[nodiscard]] Tick tick() const { return {last_tick_, loop_.period(), loop_.delay()}; }
+
+  // A time that counts from a reading of the clock has had the delay already.
+  std::int64_t with_delay_of(const Tick& last, std::int64_t time) {
+    if (!last.has_in_period(time)) return time;
+    has_several_ = has_several_ || time < last.deadline + last.delay;
+    return has_several_ || clock_readings() == readings_at_tick_ ? time + last.delay : time;
   }
 
- private:
-  [[nodiscard]] bool is_within_period(std::int64_t time) const {
-    return time > last_tick_ && time < last_tick_ + loop_.period();
-  }
-
-  // Such a sleep needs the tick's delay too. One that counts from a reading of the clock has had it.
   bool counts_from_tick(std::int64_t deadline) {
-    const bool within = is_within_period(deadline);
-    const bool repeats = rhythm_.repeats_after(loop_.period());
-    has_several_ = has_several_ || repeats || (within && deadline < loop_.fired());
-    return repeats || (within && (has_several_ || !from_reading_));
+    if (!tick().has_in_period(deadline)) return false;
+    has_several_ = has_several_ || rhythm_.repeats_after(loop_.period()) || deadline < loop_.fired();
+    return has_several_ || !from_reading_;
   }
 
-  void learn(std::int64_t now) {
+  void learn(std::int64_t deadline, std::int64_t now) {
     const Schedule& schedule = ledger()->schedule;
     from_reading_ = std::exchange(readings_, clock_readings()) != clock_readings();
+    has_several_ = has_several_ || (loop_.fired() == 0 && rhythm_.repeats_after(expiry_.period));
     loop_.note_return(now, rhythm_.repeats_after(loop_.period()));
-    if (const auto beat = rhythm_.change(schedule, {loop_.period(), loop_.origin()}, now))
+    if (const auto beat = rhythm_.change(schedule, {loop_.period(), last_tick_}, now)) {
       loop_.start(beat->period, beat->origin);
+      last_tick_ = deadline - modulo(deadline - beat->origin, beat->period);
+    }
     if (const std::int64_t step = rhythm_.steady_step(); step != 0 && !schedule.fits(step))
       ledger()->unfit_period = step;
   }
@@ -86,6 +102,7 @@ class Sleeper {
   Rhythm rhythm_;
   Loop loop_;
   std::int64_t last_tick_ = 0;  // Its deadline.
+  Tick expiry_;                 // Of a timer that the thread waits for.
   std::uint64_t readings_ = 0;
   std::uint64_t readings_at_tick_ = 0;
   bool has_several_ = false;
@@ -109,6 +126,8 @@ int sleep_for(clockid_t clock, const timespec* span, timespec* left) {
 }
 
 }  // namespace
+
+void note_expiry(const Tick& expiry, bool waited) { sleeper.note(expiry, waited); }
 
 std::int64_t with_loops_delay(std::int64_t time) { return sleeper.with_delay(time); }
 

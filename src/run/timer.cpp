@@ -12,6 +12,7 @@
 #include "base/blocked_signals.h"
 #include "clock/tracker.h"
 #include "run/replaced.h"
+#include "run/sleeps.h"
 #include "run/timer_clock.h"
 #include "run/trust.h"
 
@@ -30,10 +31,10 @@ constexpr std::int64_t kLongestUnrenewed = 2'000'000;
 constexpr std::int64_t kHarmlessDrift = 2000;
 
 constinit std::array<Timer, 64> timers;
-// A bit for each that the thread has set or read, since it was forked.
 constinit thread_local struct {
-  std::uint64_t places;
-  unsigned forks;
+  std::uint64_t places;  // A bit for each timer that the thread has set or read,
+  unsigned forks;        // since so many forks.
+  std::uint64_t polls;
 } served;
 constinit std::atomic<bool> any_timer;
 
@@ -254,6 +255,7 @@ void Timer::renew_bell(int file) {
 
 std::optional<std::int64_t> Timer::renew_bells() {
   constexpr std::int64_t kGrain = 1'000'000;
+  ++served.polls;
   std::optional<std::int64_t> soonest;
   for (auto places = served.forks == forks() ? served.places : 0; places != 0; places &= places - 1) {
     Timer& timer = timers[std::countr_zero(places)];
@@ -343,12 +345,18 @@ bool Timer::is_cancelled(int file) const {
 
 // A thread that comes just before its tick may have been woken late, or been busy. Only its CPU time tells.
 bool Timer::has_time_to_spin(std::int64_t left) {
-  const Usage last =
-      std::exchange(usage_, {::pthread_self(), kernel_now() - read_clock(CLOCK_THREAD_CPUTIME_ID).count()});
-  const bool has_time =
-      !repeated_ || last.thread != usage_.thread || usage_.not_working - last.not_working >= kLeastSpare;
-  if (has_time) usage_.not_working -= std::max<std::int64_t>(left, 0);  // The spin is no work.
-  return has_time;
+  const Usage last = std::exchange(
+      usage_, {::pthread_self(), kernel_now() - read_clock(CLOCK_THREAD_CPUTIME_ID).count(), served.polls});
+  return !repeated_ || last.thread != usage_.thread ||
+         usage_.not_working - last.not_working + std::max<std::int64_t>(left, 0) >= kLeastSpare;
+}
+
+// An event loop that reads until nothing is left must get to its other descriptors, though the next bell has
+// rung.
+bool Timer::is_being_drained(int file) {
+  return repeated_ && served.polls != 0 && usage_.thread == ::pthread_self() &&
+         std::exchange(usage_.polls, 0) == served.polls &&
+         program_now(CLOCK_MONOTONIC) < next_ + loop_.delay() && !blocks(file);
 }
 
 // Under the lock, after the kernel has counted `rings`. It sets the next bell now, so that no system call
@@ -374,6 +382,8 @@ Timer::Due Timer::take(int file, std::uint64_t rings, const Fix& fix, bool in_st
   next_ += count * period;
   loop_.keep_lead(aim.time);
   loop_.pass_to(next_ - period + loop_.delay());
+  note_expiry({next_ - period, period, loop_.delay()},
+              since_fix - aim.left < kLead || (!repeated_ && blocks(file)));
   spins_ = period > kLeastSpare && has_time_to_spin(aim.left - since_fix);
   ring_after(file, fix, rings);
   // On CLOCK_BOOTTIME the kernel's count takes in a suspend.
@@ -402,6 +412,7 @@ Timer::Answer Timer::answer(int file, std::uint64_t& count, std::uint64_t bell, 
       return cancelled ? Answer::kNotYet : Answer::kGiven;
     }
     if (adopt_others_setting(file, count)) return Answer::kGiven;
+    if (is_being_drained(file)) return ring_at(file, fix.kernel), Answer::kWouldBlock;
     loop_.enrol();
     due = take(file, count, fix, in_stages);
   }
@@ -442,6 +453,7 @@ ssize_t Timer::read(int file, void* buffer, std::size_t size) {
     std::memcpy(&count, buffer, sizeof count);
     const Answer given = answer(file, count, bell, in_stages);
     if (given == Answer::kInterrupted) return with_errno(EINTR);
+    if (given == Answer::kWouldBlock) return with_errno(EAGAIN);
     std::memcpy(buffer, &count, sizeof count);
     if (given == Answer::kGiven) return got;
   }

@@ -40,7 +40,7 @@ class Timer {
     std::int64_t earliest;
     std::int64_t width;
   };
-  enum class Answer : std::uint8_t { kGiven, kNotYet, kInterrupted };
+  enum class Answer : std::uint8_t { kGiven, kNotYet, kInterrupted, kWouldBlock };
 
   [[nodiscard]] static Timer* find_place(int file);
   [[nodiscard]] static std::int64_t bell_lead(std::int64_t now);
@@ -62,6 +62,7 @@ class Timer {
   void renew_bell(int file);
   void ring_again(int file, bool in_stages);
   [[nodiscard]] bool has_time_to_spin(std::int64_t left);
+  [[nodiscard]] bool is_being_drained(int file);
   [[nodiscard]] Due take(int file, std::uint64_t rings, const Fix& fix, bool in_stages);
   [[nodiscard]] Answer answer(int file, std::uint64_t& count, std::uint64_t bell, bool in_stages);
   [[nodiscard]] Answer wait_for(int file, const Due& due, Aim aim);
@@ -82,7 +83,8 @@ class Timer {
   struct Usage {
     pthread_t thread;
     std::int64_t not_working;  // From any origin.
-  } usage_{};                  // At the last read.
+    std::uint64_t polls;
+  } usage_{};  // At the last read.
   Loop loop_;
 };
 

@@ -392,6 +392,30 @@ TEST_F(Cycle, RingsWithinTheWaitForAnEarlierTickOfTheSameLoop) {
   }).join();
 }
 
+TEST_F(Cycle, DoesNotLengthenItsLeadByTheWaitForAnEarlierCycle) {
+  std::jthread([&] {
+    const OpenCycle later = open_cycle(clock, 10ms, 3ms + 30us, 1us);
+    ASSERT_GE(cotime_cycle_fd(later.get()), 0);
+    ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
+    // A stall makes it seem longer.
+    const auto lead = [] { return 10ms - std::max(last_setting - read_clock(CLOCK_BOOTTIME), Nanos{1ms}); };
+    Nanos least = Nanos::max();
+    rig.advance(3ms);
+    for (int round = 0; round < 60; ++round) {
+      ASSERT_EQ(cotime_cycle_wait(cycle.get(), &tick), COTIME_ON_TIME);
+      const Nanos left = std::max(lead() - 30us, Nanos{1us});
+      step_or_sleep(later, tick);
+      rig.advance(30us);
+      ASSERT_EQ(cotime_cycle_wait(later.get(), &tick), COTIME_ON_TIME);
+      if (round >= 20) least = std::min(least, lead());
+      rig.advance(10ms - 30us - left);
+      step_or_sleep(cycle, tick);
+      rig.advance(left);
+    }
+    EXPECT_LT(least, 600us);
+  }).join();
+}
+
 TEST_F(Cycle, SleepsForALoopThatWasTooBusyToSleepBeforeTheRing) {
   std::jthread([&] {
     ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
@@ -515,6 +539,32 @@ TEST(CycleAtBoot, GivesALoopTheTickThatFellBetweenTwoGlances) {
   rig.advance(100ms);
   EXPECT_EQ(cotime_cycle_wait(cycle.get(), &tick), COTIME_LATE);
   EXPECT_EQ(Nanos{tick.deadline_ns}, 10h);
+}
+
+TEST(CycleAtBoot, AndSoToAFasterLoop) {
+  Rig rig;
+  const Handle clock = rig.open();
+  const OpenCycle cycle = open_cycle(clock, 50ms, 0h, 1us);
+  ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
+  cotime_tick tick{};
+  ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
+  rig.set(HostTime{10h - 20ms});
+  rig.advance(50ms);
+  step_or_sleep(cycle, tick);
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_LATE);
+  EXPECT_EQ(Nanos{tick.deadline_ns}, 10h);
+}
+
+TEST_F(CycleInALoop, GetsATickFromBetweenTwoGlancesThoughTheEpochHasChanged) {
+  ASSERT_EQ(minutes_to_ring(), 40);
+  rig.mark();
+  ASSERT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  rig.set(HostTime{20h - 20ms}, 100);
+  rig.advance(100ms);
+  ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_LATE);
+  EXPECT_EQ(Nanos{tick.deadline_ns}, 20h);
 }
 
 TEST(CycleAtBoot, HoldsUpNoLoopThatFirstAnswersAfterTheClockIsSet) {

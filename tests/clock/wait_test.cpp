@@ -270,7 +270,7 @@ TEST(WakeUps, ALoopWith50UsToSpareSleepsEnoughForTheThrottle) {
   };
   ASSERT_GE(asleep_in_a_second(100us), 50ms);
   EXPECT_GE(asleep_in_a_second(50us), 50ms);
-  EXPECT_LE(asleep_in_a_second(50us), 100ms);
+  EXPECT_LE(asleep_in_a_second(50us), 200ms);
 }
 
 TEST(WakeUps, AShortWaitTriesThreeSleepsThatAreLongEnoughToBlock) {

@@ -1,11 +1,12 @@
 // drawn run SEED: a program of drawn threads, which runs until its input ends. See plain.h.
 //
-// Each loop prints its thread, its period, how many periods it lived from its third firing and in all, and
-// how often it fired within 100 us of a tick. The last line has how often a loop began, and how far the clock
-// has left the truth.
+// Each loop prints its thread, its period, how many periods it lived from its third firing and in all, how
+// many other sleeps it had, and how often it fired within 100 us of a tick. The last line has how often a
+// loop began, and how far the clock has left the truth.
 #include <poll.h>
 #include <semaphore.h>
 
+#include <mutex>
 #include <random>
 #include <thread>
 #include <utility>
@@ -19,6 +20,7 @@ namespace {
 constexpr std::array<Nanos, 5> kPeriods{1ms, 2ms, 4ms, 6ms, 10ms};
 
 std::atomic<bool> ending;
+bool may_skip = false;  // Such a loop may step the clock for room, at the cost of a faster one.
 auto& starts = *static_cast<std::atomic<int>*>(shared_memory());
 thread_local int own_timer = -1;
 
@@ -55,6 +57,7 @@ class Actor {
   void loop() {
     const Nanos period = kPeriods[dice_() % kPeriods.size()];
     const bool skips = one_in(2);
+    const bool pulses = one_in(3);
     const Nanos start = now() + span(period);
     if (one_in(2)) {
       own_timer = ::timerfd_create(CLOCK_MONOTONIC, skips ? TFD_NONBLOCK : 0);
@@ -63,19 +66,30 @@ class Actor {
     ++starts;
     const int firings = 20 + static_cast<int>(dice_() % 60);
     int in_phase = 0;
+    int other_sleeps = 0;
     Nanos deadline = start;
     Nanos third{};
+    std::int64_t last_tick = 0;  // 0 after a stall, when a loop catches up.
     for (int firing = 1; firing <= firings; ++firing) {
-      deadline =
-          own_timer >= 0 ? deadline + read_timer() * period : sleep(deadline, period, skips && firing > 3);
-      in_phase += (truth() + 2us) % period < 100us ? 1 : 0;
+      deadline = own_timer >= 0 ? deadline + read_timer() * period
+                                : sleep(deadline, period, may_skip && skips && firing > 3);
+      const Nanos fired = truth() + 2us;
+      in_phase += fired % period < 100us ? 1 : 0;
+      if (firing <= 3 || now() - deadline >= period - 200us) {
+        last_tick = {};
+      } else if (fired % period < 100us) {
+        require(may_skip || std::exchange(last_tick, fired / period) != fired / period,
+                "a loop had a tick twice");
+      }
+      if (pulses && own_timer < 0 && firing > 3 && one_in(2))
+        ++other_sleeps, sleep_to(deadline + 1us + span(period / 3));
       require(now() >= deadline, "an expiry came early");
       if (firing == 3) third = deadline;
       if (one_in(20)) std::this_thread::sleep_for(span(3 * period));
     }
     if (own_timer >= 0) stop_timer(period);
-    ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld %d\n", ::gettid(), period.count(), (deadline - third) / period,
-              (now() - start) / period, in_phase);
+    ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld %d %d\n", ::gettid(), period.count(),
+              (deadline - third) / period, (now() - start) / period, other_sleeps, in_phase);
   }
 
   static Nanos sleep(Nanos last, Nanos period, bool skips) {
@@ -107,6 +121,13 @@ class Actor {
       ::sem_init(&empty, 0, 0);
       while (::sem_clockwait(&empty, CLOCK_MONOTONIC, &due) != 0 && errno == EINTR) continue;
       require(now() >= end, "a semaphore timed out early");
+      end = now() + span(5ms);
+      std::mutex mutex;
+      const std::scoped_lock lock(mutex);
+      pthread_cond_t never = PTHREAD_COND_INITIALIZER;
+      const timespec limit = to_timespec(end);
+      while (::pthread_cond_clockwait(&never, mutex.native_handle(), CLOCK_MONOTONIC, &limit) == 0) continue;
+      require(now() >= end, "a condition timed out early");
       const Nanos length = span(5ms);
       end = now() + length;
       std::this_thread::sleep_for(length);
@@ -128,6 +149,7 @@ void run(std::uint64_t seed) {
   handle(SIGUSR1, ask, SA_RESTART);
   handle(SIGUSR2, ask, SA_RESTART);
   std::mt19937_64 dice(seed);
+  may_skip = seed % 3 == 1;
   const Nanos before = lead();
   std::vector<std::thread> threads(1 + seed % 4);
   for (std::thread& thread : threads) thread = std::thread(&Actor::live, Actor(dice()));

@@ -31,6 +31,10 @@ void loop_beside(Nanos deadline, Nanos period) {
   std::this_thread::sleep_for(20 * period);
 }
 
+void require_on_tick(Nanos deadline, Nanos period) {
+  require((deadline - lead() + 50us) % period < 100us, "the period does not begin on a tick");
+}
+
 void end_pulse_at(Nanos end) {
   if (arguments.at(0) == "sleep") return sleep_to(end);
   if (arguments[0] == "timer") {
@@ -137,7 +141,7 @@ void several_sleeps() {
     for (std::size_t each = 1; each < arguments.size(); ++each)
       sleep_to(deadline + 1us * std::stol(arguments[each]));
   }
-  require((deadline - lead() + 50us) % 4ms < 100us, "the period does not begin on a tick");
+  require_on_tick(deadline, 4ms);
 }
 
 // The second loop's tick is 16 ms after its deadline, and it skips if it is behind.
@@ -174,6 +178,61 @@ void speeds_up() {
   for (Nanos period = 30ms; period > 17ms; period -= 1ms)
     loop(deadline = time_with_phase(period, period - 1ms), period, 4);
   require(lead() - before < 62ms, "the clock gained at each change of the period");
+}
+
+// Each train would step the clock by 0.9 ms, and the servo would in the end have a tick twice.
+void trains_beside_a_servo() {
+  loop_beside(time_with_phase(100ms, 1ms), 100ms);
+  const Nanos before = lead();
+  for (int train = 0; train < 5; ++train) {
+    Nanos deadline = time_with_phase(1ms, 900us);
+    loop(deadline, 1ms, 5);
+    std::this_thread::sleep_for(train * 50ms);
+  }
+  require(lead() - before < 1500us, "each train stepped the clock");
+}
+
+void starts_beside_a_follower_with_no_slack() {
+  loop_beside(time_with_phase(50ms, 1ms), 50ms);
+  loop_beside(time_with_phase(100ms, 2ms), 100ms);
+  const Nanos before = lead();
+  Nanos deadline = time_with_phase(10ms, 5ms);
+  loop(deadline, 10ms, 4);
+  require(lead() - before < 2ms, "the follower had a tick twice");
+}
+
+void pulses_now_and_then() {
+  Nanos deadline = now();
+  loop(deadline, 1ms, 4);
+  for (int tick = 0; tick < 600; ++tick) {
+    sleep_to(deadline += 1ms);
+    if (tick % (2 + tick / 100) == 0) sleep_to(deadline + 300us);
+  }
+}
+
+// The argument is by how many us the pulse grows in each period.
+void pulses_and_begins_again() {
+  for (const Nanos phase : {1ms, 2ms}) {
+    Nanos deadline = time_with_phase(4ms, phase);
+    for (int tick = 0; tick < 10; ++tick) {
+      sleep_to(deadline += 4ms);
+      sleep_to(deadline + 1100us + tick * std::stol(arguments[0]) * 1us);
+    }
+    require_on_tick(deadline, 4ms);
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+// On the way it is a loop of half the period.
+void pulse_shrinks() {
+  Nanos deadline = time_with_phase(4ms, 1ms);
+  for (const Nanos width : {2400us, 2000us, 1600us}) {
+    for (int tick = 0; tick < 20; ++tick) {
+      sleep_to(deadline += 4ms);
+      sleep_to(deadline + width);
+    }
+    require_on_tick(deadline, 4ms);
+  }
 }
 
 void jumps_out() {
@@ -241,6 +300,11 @@ int main(int argc, char** argv) {
                    {"pulses", pulses},
                    {"speeds_up", speeds_up},
                    {"jumps_out", jumps_out},
+                   {"pulse_shrinks", pulse_shrinks},
+                   {"trains_beside_a_servo", trains_beside_a_servo},
+                   {"starts_beside_a_follower_with_no_slack", starts_beside_a_follower_with_no_slack},
+                   {"pulses_now_and_then", pulses_now_and_then},
+                   {"pulses_and_begins_again", pulses_and_begins_again},
                    {"begins_again_beside_its_like", begins_again_beside_its_like},
                    {"fraction", fraction},
                    {"skips_at_random", skips_at_random},

@@ -29,7 +29,8 @@ def start_locked(plant, *words):
 @pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "begins_again_beside_its_like", "stages",
                                   "executes", "little_to_spare", "fast_after_slow", "crowded 20", "crowded 1",
                                   "pulses sleep", "pulses semaphore", "pulses timer", "speeds_up",
-                                  "jumps_out"])
+                                  "jumps_out", "trains_beside_a_servo",
+                                  "starts_beside_a_follower_with_no_slack"])
 def test_loops_that_sleep(press, case):
     assert report_of(press, SLEEPS, *case.split())["loops"]
 
@@ -37,7 +38,7 @@ def test_loops_that_sleep(press, case):
 @pytest.mark.parametrize("case", ["set_again_and_again", "read_by_many_threads", "read_by_two_processes",
                                   "forked_within_a_read", "handler_within_a_read", "stopped_within_a_read",
                                   "put_off_within_a_read", "put_off_through_a_duplicate", "little_to_spare",
-                                  "slow", "tight"])
+                                  "slow", "tight", "overruns_once", "drained", "pulses"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
 
@@ -52,6 +53,15 @@ def test_a_small_fraction_of_the_period_is_one_loop_with_ticks_of_its_own(press,
     assert len(report_of(press, SLEEPS, case, period=period)["loops"]) == 1
 
 
+def test_a_second_sleep_in_some_periods_leaves_it_one_loop(press):
+    assert len(report_of(press, SLEEPS, "pulses_now_and_then")["loops"]) == 1
+
+
+@pytest.mark.parametrize("case", ["pulses_and_begins_again 0", "pulses_and_begins_again 7", "pulse_shrinks"])
+def test_a_loop_with_a_pulse_keeps_to_the_tick_through_changes(press, case):
+    assert report_of(press, SLEEPS, *case.split(), period="4ms")["loops"]
+
+
 @pytest.mark.parametrize("case", ["stalls", "overruns"])
 def test_the_report_has_the_ticks_that_a_loop_has_lost(press, case):
     began = time.monotonic_ns()
@@ -59,7 +69,8 @@ def test_the_report_has_the_ticks_that_a_loop_has_lost(press, case):
     assert 100 <= loop["late"] <= (time.monotonic_ns() - began) // MS - loop["on_time"]
 
 
-@pytest.mark.parametrize("others_us", [[1200], [2000], [1000, 2000], [300, 700, 3000]], ids=str)
+@pytest.mark.parametrize("others_us", [[1200], [2000], [1000, 2000], [300, 700, 3000], [600, 1200],
+                                       [400, 2000, 2400], [2000, 3000], [400, 1400, 1800]], ids=str)
 def test_a_loop_with_several_sleeps_begins_its_period_on_the_tick(press, others_us):
     for start_ms in (0, 2):
         report_of(press, SLEEPS, "several_sleeps", start_ms, *others_us, period="4ms")
@@ -114,6 +125,33 @@ def test_a_child_that_starts_with_no_clock_is_told_and_joins_the_schedule_later(
     press.start_agent("press")
     ticks_in_phase(controller)
     controller.finish()
+
+
+WITH_ANOTHER_RELEASES_LEDGER = """
+import os, sys
+number = int(os.environ["COTIME_RUN"].split()[1])
+other = os.memfd_create("ledger")
+os.write(other, os.pread(number, 8192, 0))
+os.dup2(other, number)
+os.environ["COTIME_RUN"] = f"{os.getpid()} " + os.environ["COTIME_RUN"].split(" ", 1)[1]
+os.execv(sys.argv[1], sys.argv[1:])
+"""
+
+
+def test_a_child_that_starts_after_an_upgrade_is_on_the_schedule_and_is_told(press):
+    controller = Controller(press, ["--period", "1ms", "--on-untrusted", "USR1"], [f"sleep:{MS}"],
+                            [sys.executable, "-c", WITH_ANOTHER_RELEASES_LEDGER])
+    ticks_in_phase(controller)
+    press.on_host("mark", "press")
+    wait_for(lambda: controller.signals, 20, "signal")
+    controller.finish()
+
+
+def test_the_program_gets_a_services_watchdog_and_sockets(press):
+    as_systemd = ["sh", "-c", 'WATCHDOG_PID=$$ LISTEN_PID=$$ SYSTEMD_EXEC_PID=1 exec "$@"', "sh"]
+    told = under_run(press, "--period=1ms", "sh", "-c", "echo $$ $WATCHDOG_PID $LISTEN_PID $SYSTEMD_EXEC_PID")
+    own, *named = run(*as_systemd, *told, timeout=60).stdout.split()
+    assert named == [own, own, "1"]
 
 
 BLOCKED_IN_MAIN = """

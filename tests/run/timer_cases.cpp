@@ -137,6 +137,40 @@ void tight() {
   require(settings < 50, "each read sets the timer");
 }
 
+void overruns_once() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  set_timer(timer, 250us, 250us);
+  for (int read = 0; read < 10; ++read) expiries(timer);
+  for (const Nanos end = truth() + 260us; truth() < end;) continue;
+  for (int punctual = 0; punctual < 20;) {
+    expiries(timer);
+    punctual = (truth() + 2us) % 250us < 7us ? punctual + 1 : 0;
+  }
+}
+
+void drained() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+  set_timer(timer, next_expiry = now() + 2ms, 2ms, TFD_TIMER_ABSTIME);
+  for (int round = 0; round < 20; ++round) {
+    require(is_ready(), "no expiry");
+    while (const std::int64_t count = expiries(timer)) {
+      for (next_expiry += count * 2ms; now() < next_expiry - 200us;) continue;
+    }
+  }
+}
+
+void pulses() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  Nanos expiry = now();
+  set_timer(timer, expiry + 10ms, 10ms, TFD_TIMER_ABSTIME);
+  Nanos least = Nanos::max();
+  for (int tick = 0; tick < 50; ++tick) {
+    sleep_to((expiry += expiries(timer) * 10ms) + 3ms);
+    if (tick > 5) least = std::min(least, now() - expiry);
+  }
+  require(least < 6ms, "a pulse lasted until the next tick");
+}
+
 void slow() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
   const Nanos first = now() + 100ms;
@@ -173,6 +207,9 @@ int main(int /*argc*/, char** argv) {
                          {"put_off_through_a_duplicate", put_off_through_a_duplicate},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
+                         {"overruns_once", overruns_once},
+                         {"drained", drained},
+                         {"pulses", pulses},
                          {"tight", tight},
                          {"blocked_until_signalled", blocked_until_signalled}});
 }
