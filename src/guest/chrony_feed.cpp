@@ -98,7 +98,7 @@ class ChronyFeed final : public Service {
     const bool follows = host.synchronized != 0 && host.source.state != COTIME_SOURCE_LOST;
     if (!follows && send(sample, free_running_))
       return {"feeding", "the host's clock follows nothing, and chronyd is told so", comparison};
-    if (!send(sample, address_))
+    if ((!follows && errno == EAGAIN) || !send(sample, address_))
       return {"failing", errno == EAGAIN ? kNotReading : std::generic_category().message(errno), comparison};
     return {"feeding", follows ? "" : "the host's clock follows nothing, and chronyd cannot be told so",
             comparison};
@@ -124,6 +124,7 @@ class ChronyFeed final : public Service {
 
   // Addressed each time, so that a chronyd that starts late or restarts needs no reconnecting.
   [[nodiscard]] bool send(const SockSample& sample, const std::optional<SocketAddress>& address) const {
+    errno = ENOENT;
     return address &&
            ::sendto(socket_.get(), &sample, sizeof sample, 0, address->get(), address->size()) >= 0;
   }

@@ -88,6 +88,7 @@ struct Ledger {
   // The least step that would give one of them a tick twice, and until when that one counts as running.
   std::atomic<std::int64_t> least_slack;
   std::atomic<std::int64_t> slack_until;
+  std::atomic<std::uint64_t> made_room_for;  // As `stepped_for`, of their periods.
   std::atomic<double> drift;  // The share by which the kernel's clock is faster than the schedule's.
   std::atomic<bool> trusted;  // At the command's last look.
 

@@ -17,7 +17,7 @@ void Loop::start(std::int64_t period, std::int64_t origin) {
   Loop next = period == period_ ? *this : Loop{};
   next.period_ = period;
   next.origin_ = origin;
-  next.locked_ = next.has_stepped_ = next.has_made_room_ = false;
+  next.locked_ = next.has_stepped_ = false;
   *this = next;
 }
 
@@ -105,7 +105,8 @@ void Loop::follow(const Fix& fix) {
   if (!shift_) return;
   delay_ = modulo(ledger()->schedule.phase + *shift_ - origin_, std::min(period_, run.grid(period_)));
   locked_ = true;
-  if (std::exchange(wants_room_, false) && delay_ == 0) has_made_room_ = true, crowding_ = 0;
+  if (std::exchange(wants_room_, false) && delay_ == 0)
+    ledger()->made_room_for |= size_of(period_), crowding_ = 0;
 }
 
 Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
@@ -145,7 +146,7 @@ void Loop::note_return(std::int64_t now, bool regular) {
   if (crowding_ == 0) let_go_ = false;
   if (crowding_ < kTooMuch) return;
   let_go_ = true;
-  wants_room_ = !has_made_room_;
+  wants_room_ = (ledger()->made_room_for & size_of(period_)) == 0;
 }
 
 void Loop::count_off_schedule() const {

@@ -73,10 +73,9 @@ class Loop {
   std::int64_t delay_ = 0;
 
   // Its delay and its work together may be over a period, which a program takes for an overrun. It then fires
-  // at its deadlines until there is room again. Once in its life, it steps the clock to make that room.
+  // at its deadlines until there is room again. The first of its size steps the clock to make that room.
   int crowding_ = 0;
   bool wants_room_ = false;
-  bool has_made_room_ = false;
   bool let_go_ = false;
 };
 

@@ -93,7 +93,7 @@ bool Pace::afford(std::int64_t period, std::int64_t step, std::int64_t now, bool
   constexpr std::int64_t kTimeForEach = 2000;
   if (step == 0) return true;
   now -= ahead_;
-  const std::uint64_t size = std::bit_floor(static_cast<std::uint64_t>(grid(period)));
+  const std::uint64_t size = size_of(grid(period));
   const bool is_first = (ledger_.stepped_for.fetch_or(size) & size) == 0;
   for (std::int64_t paid_off = ledger_.paid_off;;) {
     const std::int64_t owed = std::max<std::int64_t>(paid_off - now, 0);

@@ -4,6 +4,7 @@
 
 #include <cotime.h>
 
+#include <bit>
 #include <cstdint>
 #include <optional>
 
@@ -16,6 +17,11 @@ constexpr std::int64_t kHarmlessStep = 1'000'000;
 
 [[nodiscard]] constexpr std::int64_t modulo(std::int64_t time, std::int64_t period) {
   return (time % period + period) % period;
+}
+
+// Periods of one size are within a factor of two.
+[[nodiscard]] constexpr std::uint64_t size_of(std::int64_t period) {
+  return std::bit_floor(static_cast<std::uint64_t>(period));
 }
 
 // Returns what it then holds.

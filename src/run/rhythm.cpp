@@ -60,8 +60,9 @@ std::optional<Rhythm::Beat> Rhythm::change(const Schedule& schedule, Beat presen
   const std::int64_t since_tick = deadline - present.origin;
   const bool continues = present.period != 0 && since_tick % present.period == 0;
   if (continues && step(0) % present.period == 0) return slowing(schedule, present, now);
-  // While it sleeps to every tick, whatever lies between is a part of the period, unless it is a faster loop.
-  const bool is_faster = equal_steps_ >= kHabit || step(0) >= present.period / equal_steps_;
+  // While it sleeps to every tick, whatever lies between is a part of the period, until it has long been a
+  // faster loop.
+  const bool is_faster = step(0) / kHabit >= present.period / equal_steps_;
   if (since_tick > 0 && since_tick <= present.period && !is_faster) return std::nullopt;
   const std::optional<Beat> beat = shortest_beat();
   const bool fits = beat && schedule.fits(beat->period);

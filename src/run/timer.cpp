@@ -28,14 +28,14 @@ constexpr std::int64_t kLongestStage = 100'000'000;
 // Over this, even the fastest slew is within the lead.
 constexpr std::int64_t kLongestUnrenewed = 2'000'000;
 // Far less than a wake-up takes.
-constexpr std::int64_t kHarmlessDrift = 2000;
+constexpr std::int64_t kHarmlessDrift = 5000;
 
 constinit std::array<Timer, 64> timers;
 constinit thread_local struct {
   std::uint64_t places;  // A bit for each timer that the thread has set or read,
   unsigned forks;        // since so many forks.
   std::uint64_t polls;
-} served;
+} served{};
 constinit std::atomic<bool> any_timer;
 
 // A page to itself, which is all zeros in a forked child.
@@ -282,8 +282,7 @@ std::optional<Timer::Bell> Timer::next_in_kernel(int file) {
 //
 // Another process may also read it. That one sets nearly the same bells, and the kernel's `rings` leave out
 // its expiries.
-bool Timer::adopt_others_setting(int file, std::uint64_t rings) {
-  const auto found = rings_at_ != 0 ? next_in_kernel(file) : std::nullopt;
+bool Timer::adopt_others_setting(int file, std::uint64_t rings, std::optional<Bell> found) {
   if (!found || time_suspended() - suspended_ > kHarmlessStep) return false;
   const auto [next, width] = *found;
   const std::int64_t leeway = is_shared() ? std::min(kLead, period_ / 8) : 0;
@@ -316,13 +315,12 @@ void Timer::ring_for_next(int file, const Fix& fix, bool in_stages) {
 
 // A setting takes microseconds. So with little time to spare, the kernel's timer runs on until it has
 // drifted.
-void Timer::ring_after(int file, const Fix& fix, std::uint64_t rings) {
-  const bool runs_on = !spins_ && rings_at_ != 0 && period_ <= kLongestUnrenewed;
-  const std::int64_t by_itself = bell_.earliest + static_cast<std::int64_t>(rings) * period_;
+void Timer::ring_after(int file, const Fix& fix, std::optional<Bell> found) {
   const std::int64_t wanted = fix.kernel + time_to_bell(fix);
-  if (!runs_on || std::abs(by_itself - wanted) > kHarmlessDrift || bell_.width > kLeastSpare / 8)
-    return ring_at(file, wanted);
-  rings_at_ = bell_.earliest = by_itself;
+  if (spins_ || !found || std::abs(found->earliest - wanted) > kHarmlessDrift) return ring_at(file, wanted);
+  bell_ = *found;
+  rings_at_ = wanted;
+  plan_renewal(fix.kernel);
 }
 
 void Timer::ring_again(int file, bool in_stages) {
@@ -361,7 +359,8 @@ bool Timer::is_being_drained(int file) {
 
 // Under the lock, after the kernel has counted `rings`. It sets the next bell now, so that no system call
 // comes between the tick and the program.
-Timer::Due Timer::take(int file, std::uint64_t rings, const Fix& fix, bool in_stages) {
+Timer::Due Timer::take(int file, std::uint64_t rings, std::optional<Bell> found, const Fix& fix,
+                       bool in_stages) {
   const std::int64_t period = period_;
   const std::int64_t to_deadline = next_ - program_now(CLOCK_MONOTONIC);
   loop_.follow(fix);
@@ -385,7 +384,7 @@ Timer::Due Timer::take(int file, std::uint64_t rings, const Fix& fix, bool in_st
   note_expiry({next_ - period, period, loop_.delay()},
               since_fix - aim.left < kLead || (!repeated_ && blocks(file)));
   spins_ = period > kLeastSpare && has_time_to_spin(aim.left - since_fix);
-  ring_after(file, fix, rings);
+  ring_after(file, fix, found);
   // On CLOCK_BOOTTIME the kernel's count takes in a suspend.
   const std::int64_t slept = time_suspended() - suspended_;
   if (slept >= period) {
@@ -411,10 +410,11 @@ Timer::Answer Timer::answer(int file, std::uint64_t& count, std::uint64_t bell, 
       period_ = rings_at_ = 0;
       return cancelled ? Answer::kNotYet : Answer::kGiven;
     }
-    if (adopt_others_setting(file, count)) return Answer::kGiven;
+    const auto found = rings_at_ != 0 ? next_in_kernel(file) : std::nullopt;
+    if (adopt_others_setting(file, count, found)) return Answer::kGiven;
     if (is_being_drained(file)) return ring_at(file, fix.kernel), Answer::kWouldBlock;
     loop_.enrol();
-    due = take(file, count, fix, in_stages);
+    due = take(file, count, found, fix, in_stages);
   }
   count = due.count;
   return due.aim ? wait_for(file, due, *due.aim) : Answer::kNotYet;

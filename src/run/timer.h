@@ -53,17 +53,18 @@ class Timer {
   void replace(std::int64_t first, std::int64_t period, itimerspec& old);
   bool show(itimerspec& setting) const;
   void ring_at(int file, std::int64_t kernel_time);
-  [[nodiscard]] bool adopt_others_setting(int file, std::uint64_t rings);
+  [[nodiscard]] bool adopt_others_setting(int file, std::uint64_t rings, std::optional<Bell> found);
   [[nodiscard]] bool is_shared() const;
   [[nodiscard]] std::int64_t time_to_bell(const Fix& fix);
   void ring_for_next(int file, const Fix& fix, bool in_stages);
-  void ring_after(int file, const Fix& fix, std::uint64_t rings);
+  void ring_after(int file, const Fix& fix, std::optional<Bell> found);
   void plan_renewal(std::int64_t now);
   void renew_bell(int file);
   void ring_again(int file, bool in_stages);
   [[nodiscard]] bool has_time_to_spin(std::int64_t left);
   [[nodiscard]] bool is_being_drained(int file);
-  [[nodiscard]] Due take(int file, std::uint64_t rings, const Fix& fix, bool in_stages);
+  [[nodiscard]] Due take(int file, std::uint64_t rings, std::optional<Bell> found, const Fix& fix,
+                         bool in_stages);
   [[nodiscard]] Answer answer(int file, std::uint64_t& count, std::uint64_t bell, bool in_stages);
   [[nodiscard]] Answer wait_for(int file, const Due& due, Aim aim);
 

@@ -207,6 +207,7 @@ void pulses_now_and_then() {
   for (int tick = 0; tick < 600; ++tick) {
     sleep_to(deadline += 1ms);
     if (tick % (2 + tick / 100) == 0) sleep_to(deadline + 300us);
+    for (int bit = 0; tick % 50 == 0 && bit < 10; ++bit) sleep_to(deadline + 407us + bit * 50us);
   }
 }
 

@@ -136,8 +136,8 @@ def test_a_signal_to_stop_stops_the_program_and_then_the_command(press, stop):
 
 
 def test_a_signal_to_stop_that_the_program_ignored_does_not_stop_the_command_later(press):
-    with subprocess.Popen(wrapped(press, "sh", "-c", "trap '' TSTP; echo $$; exec cat"), stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, preexec_fn=os.setpgrp) as process:
+    with subprocess.Popen(wrapped(press, "sh", "-c", "trap '' TSTP; echo $$; exec cat"),
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, preexec_fn=os.setpgrp) as process:
         program = int(process.stdout.readline())
         process.send_signal(signal.SIGTSTP)
         time.sleep(5)

@@ -4,7 +4,6 @@ import json
 import subprocess
 import sys
 
-import pytest
 from controller import MS, Controller, under_run
 from known_bug import known_bug, the_bug
 from rig import PREFIX, run
@@ -51,3 +50,13 @@ def test_a_deadline_that_bypasses_the_c_library_is_kept(press):
     with the_bug():
         assert "failed: direct" not in result.stderr
     assert result.returncode == 0, result.stderr
+
+
+@known_bug("run-timer-is-early-through-a-duplicate")
+def test_a_timer_that_is_read_through_a_duplicate_is_not_early(press):
+    command = under_run(press, "--period=1ms", PREFIX / "tests/timer_cases", "read_through_a_duplicate")
+    for _ in range(5):  # A stall in the last plain read leaves the bell on the tick.
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        with the_bug():
+            assert "an expiry came early" not in result.stderr
+        assert result.returncode == 0, result.stderr

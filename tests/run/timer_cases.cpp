@@ -129,12 +129,12 @@ void little_to_spare() {
 void tight() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
   set_timer(timer, 100us, 100us);
-  int settings = 0;
-  for (int read = 0; read < 100; ++read) {
-    beneath::after_setting = [&] { ++settings; };
+  int unset = 0;
+  for (int read = 0; ++unset < 20; ++read) {
+    beneath::after_setting = [&] { unset = 0; };
     expiries(timer);
+    require(read < 10'000, "each read sets the timer");
   }
-  require(settings < 50, "each read sets the timer");
 }
 
 void overruns_once() {
@@ -169,6 +169,16 @@ void pulses() {
     if (tick > 5) least = std::min(least, now() - expiry);
   }
   require(least < 6ms, "a pulse lasted until the next tick");
+}
+
+void read_through_a_duplicate() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  set_timer(timer, next_expiry = now() + 2ms, 2ms, TFD_TIMER_ABSTIME);
+  const int duplicate = ::dup(timer);
+  for (int read = 0; read < 2000; ++read) {
+    next_expiry += expiries(read < 10 ? timer : duplicate) * 2ms;
+    require(now() >= next_expiry - 2ms, "an expiry came early");
+  }
 }
 
 void slow() {
@@ -207,6 +217,7 @@ int main(int /*argc*/, char** argv) {
                          {"put_off_through_a_duplicate", put_off_through_a_duplicate},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
+                         {"read_through_a_duplicate", read_through_a_duplicate},
                          {"overruns_once", overruns_once},
                          {"drained", drained},
                          {"pulses", pulses},
