@@ -69,6 +69,7 @@ Action AgentMachine::on(const Checked& event) {
     if (discard) ++discards_[static_cast<std::size_t>(*discard)];
     if (!event.disrupted) rough_.heard(sample);
   }
+  if (sent_) synchronizer_.note_requests();
   model_ = synchronizer_.steer(event.current, event.next_switch);
   return Publish{&model_};
 }

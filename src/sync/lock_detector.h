@@ -26,11 +26,16 @@ class LockDetector {
   // Call in each round outside SYNCED, with the margin that the clock could have, and what that is worth.
   [[nodiscard]] bool fit(RawTime now, const Margin& margin, Nanos worth, bool sampled);
 
-  // The margin ran out between two rounds.
-  void interrupt() { steady_since_.reset(); }
+  // The promised 3 s leave no time to wait for a better estimate, or for the next samples.
+  [[nodiscard]] bool overdue(RawTime now) const;
 
-  // No samples have come for a long while. That says nothing against the path.
+  void entered() { tried_ = {}; }
+
+  // Daemon or agent has been away for a long while, so the 3 s begin again.
   void outage();
+
+  // The evidence was voided. Like an outage, that says nothing against the path.
+  void restart();
 
   // Samples came this long after the last, on a host that keeps the guest waiting. It needs a longer margin.
   void waited(Nanos gap) { longest_gap_ = std::max(longest_gap_, gap); }
@@ -38,14 +43,15 @@ class LockDetector {
   // The next round may be this late, though none has been yet.
   void expect(Nanos gap) { expected_gap_ = gap; }
 
-  // SYNCED was lost. If the last samples had left a short margin, the bound hovers at the limit.
+  // SYNCED was lost. If the last samples had left hardly any margin, the bound hovers at the limit.
   void lost(Nanos was_synced_for, Nanos last_margin);
 
  private:
-  std::optional<RawTime> steady_since_;   // The margin has not run low since.
-  std::optional<RawTime> seeking_since_;  // The first samples since SYNCED was lost, or an outage ended.
-  Nanos steady_in_all_{};                 // Since then.
+  std::optional<RawTime> seeking_since_;  // SYNCED was lost, or an outage ended.
+  Nanos tried_{};                         // For so long the margin has been good enough, in all.
+  Nanos credit_{};                        // For a path that had passed its trial, and then met a silence.
   RawTime judged_at_{};
+  Nanos judged_margin_{};
   Nanos hold_down_{};
   Nanos expected_gap_{};
   Nanos longest_gap_{};  // Since SYNCED was last lost.

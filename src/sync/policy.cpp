@@ -52,8 +52,9 @@ void Policy::restart() {
   period_ = period_for_margin(usual_period_, {});
   synced_since_.reset();
   last_sampled_.reset();
+  last_asked_.reset();
   acquisition_ = {};
-  lock_ = {};
+  lock_.restart();
   useful_ = {};
 }
 
@@ -76,7 +77,8 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
     lock_.lost(now - *synced_since_, sampled_margin_);
     synced_since_.reset();
   }
-  heed_gap(gap, round.sampled());
+  heed_gap(gap, last_asked_ ? now - *last_asked_ : kUnbounded, round.sampled());
+  if (round.asked || round.sampled()) last_asked_ = now;
   shared_ = rests_on_shared(current);
   if (shared_) last_shared_ = current.target;
   if (round.sampled()) last_sampled_ = now;
@@ -97,13 +99,12 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
 }
 
 // Gaps are ordinary on a full host. One that the margin outlasted takes nothing away.
-void Policy::heed_gap(Nanos gap, bool sampled) {
+void Policy::heed_gap(Nanos gap, Nanos silence, bool sampled) {
   const bool outlasted = synced_since_ || (last_sampled_ && gap <= sampled_margin_);
-  if (!outlasted) lock_.interrupt();
   if (sampled && last_sampled_)
     jitter_ += (std::min(std::chrono::abs(gap - period_), kLate) - jitter_) / kJitterSmoothing;
   // A young proof has hardly any margin, but a gap only lengthens the span that it rests on.
-  if (!outlasted && (!last_sampled_ || gap > kRideThrough + period_)) {
+  if (!outlasted && silence > kRideThrough + period_) {
     acquisition_.restart();
     lock_.outage();
     useful_ = {};  // The path may have changed meanwhile.
@@ -134,9 +135,12 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   const RawTime now = round.proved.at;
   lock_.expect(round.expected_gap);
   const bool fit = lock_.fit(now, margin, useful_.discounted(margin), round.sampled());
-  if (fit && acquisition_.done() && round.sampled() && round.may_sync) {
+  const bool ready = (round.sampled() && acquisition_.done()) || (round.asked && lock_.overdue(now));
+  if (fit && ready && round.may_sync) {
     if (const std::optional<ClockModel> synced = margin.synced_model(aim, current, false)) {
       synced_since_ = now;
+      lock_.entered();
+      if (!acquisition_.done()) acquisition_.finish();
       return *synced;
     }
   }

@@ -34,6 +34,7 @@ class Policy {
     std::optional<Delays> excess;  // If it brought samples: see UsefulRounds.
     bool may_sync = true;          // Somebody vouches for the counter.
     Nanos expected_gap{};          // See LockDetector.
+    bool asked = false;            // It sent requests, since the daemon had shown life.
 
     [[nodiscard]] bool sampled() const { return excess.has_value(); }
   };
@@ -59,7 +60,7 @@ class Policy {
   }
 
  private:
-  void heed_gap(Nanos gap, bool sampled);
+  void heed_gap(Nanos gap, Nanos silence, bool sampled);
   [[nodiscard]] clock::ClockModel keep_lock(const clock::ClockModel& current, const Round& round,
                                             const Margin& margin, double aim);
   [[nodiscard]] clock::ClockModel seek_lock(const clock::ClockModel& current, const Round& round,
@@ -73,6 +74,7 @@ class Policy {
   std::optional<clock::Line> last_shared_;  // The target of the page's last model that did.
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
+  std::optional<RawTime> last_asked_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.
   // These tell of the host, so a restart keeps them.
   Nanos jitter_{};         // Of the spans between sampled rounds.

@@ -167,6 +167,7 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
       std::exchange(withdrawn_, false) || unshared || dropped || !assurances_.pauses_are_marked;
   next.withdraws = offered_withdrawal_ ? 1 : 0;
   excess_.reset();
+  asked_ = false;
   if (!assurances_.pauses_are_marked) next = unvouched(next);
   next.checked_at = memory_.measured_on != 0 ? current.checked_at : RawTime::min();
   if (!evidence_.empty()) next.checked_at = evidence_.latest().at;
@@ -270,7 +271,8 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
                                  choice.epoch,
                                  excess_,
                                  assurances_.pauses_are_marked,
-                                 expected_gap_});
+                                 expected_gap_,
+                                 asked_});
 }
 
 }  // namespace cotime::sync

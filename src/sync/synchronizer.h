@@ -77,6 +77,9 @@ class Synchronizer {
   void end_consent() { has_consent_ = false; }
   [[nodiscard]] bool has_consent() const { return has_consent_; }
 
+  // This round has sent requests to a daemon that lives, answered or not.
+  void note_requests() { asked_ = true; }
+
   // Says why, if the sample was of no use.
   std::optional<ptp::Discard> observe(const ptp::Sample& sample);
 
@@ -112,6 +115,7 @@ class Synchronizer {
   bool has_consent_ = false;
   bool needs_new_epoch_ = false;
 
+  bool asked_ = false;
   std::optional<Delays> excess_;  // In this round: see UsefulRounds.
   double narrowest_ = HUGE_VAL;   // The width of its best bracket.
   // The least delays of each path's unhurried samples.

@@ -367,6 +367,14 @@ TEST(AgentMachine, AnOwnOscillatorIsCheckedEvery9MsInAnyCrowd) {
   known_bug("own-oscillator-is-wrong-for-longer", longest_unchecked(350, 350, 2) <= 9ms);
 }
 
+TEST(AgentMachine, ADaemonThatLivesAndSeldomAnswersDoesNotStartThe3SecondsAgain) {
+  World world;
+  const HostTime began = world.now;
+  world.answers = [&] { return (world.now - began) % 1100ms < 10ms; };
+  world.run_for(2900ms);
+  EXPECT_GT(world.margin(), 0ns);
+}
+
 TEST(AgentMachine, ObeysTheRateLimit) {
   World world(kTick / 4);
   world.host.least_period = kTick * 3 / 2;

@@ -35,6 +35,16 @@ TEST(Lock, ASlowPathThatNeverGivesTheWholeMarginIsSyncedAndStaysSo) {
   EXPECT_LT(margin_of(rig), 200ms);
 }
 
+TEST(Lock, SilencesThatOutlastTheMarginDoNotStartTheTrialAgain) {
+  Rig rig(1);
+  rig.world.to_host = rig.world.to_guest = delay(800, 20);
+  for (int silence = 0; silence < 3; ++silence) {
+    rig.run(0.6);
+    rig.run_without_daemon(0.3);
+  }
+  EXPECT_LE(rig.run(0.3).synced_after.value_or(kUnbounded), 50ms);
+}
+
 TEST(Lock, AMarginThatAPreemptedDaemonWouldUseUpIsNotEnough) {
   Rig rig(1);
   rig.world.to_host = rig.world.to_guest = delay(960, 10);

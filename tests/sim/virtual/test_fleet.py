@@ -125,15 +125,10 @@ def test_with_a_lane_that_path_is_synced_within_3_s_on_many_hosts(tmp_path):
     assert not breaches_on_that_path(tmp_path, "both")
 
 
-@known_bug("lucky-path-enters-late")
 def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
-    breaches = breaches_on_that_path(tmp_path, "ring")  # With a lane the bug is far rarer.
-    assert {breach["promise"] for breach in breaches} <= {"recovery_3s"}
-    with the_bug():
-        assert not breaches
+    assert not breaches_on_that_path(tmp_path, "ring")
 
 
-@known_bug("slow-path-and-absent-daemon-enter-late")
 def test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away(tmp_path):
     text = """seconds = 12
 guests = 4
@@ -143,9 +138,8 @@ event = [{kind = "delay", where = "hidden", direction = "to_host", ns = 700, jit
          {kind = "pause", counter = "frozen", at = 5, until = 5.5}]"""
     sim(written(tmp_path, text), "--virtual", "--seed", 1, "--hosts", 20, "--out", tmp_path)
     promises = json.loads((tmp_path / "report.json").read_text())["promises"]
-    assert {name for name, promise in promises.items() if promise["breaches"]} <= {"recovery_3s"}
-    with the_bug():
-        assert promises["recovery_3s"]["held"]
+    assert not any(promise["breaches"] for promise in promises.values())
+    assert promises["recovery_3s"]["held"] and promises["recovery_3s"]["checked"]
 
 
 def test_a_change_of_rate_in_a_pause_causes_no_overshoot(tmp_path):
