@@ -71,7 +71,11 @@ struct ClockModel {
   // The operator lets it set the clock back. It counts only in the first model of an epoch.
   std::uint8_t by_consent = 0;
   // The exchanges at `checked_at` were too slow to confirm the bounds before them.
-  std::uint8_t inconclusive = 0;
+  std::uint8_t inconclusive : 1 = 0;
+  // They left an edge of the bound resting on the envelope, so a slight error may have passed them.
+  std::uint8_t loose : 1 = 0;
+  // The last contradiction was slight, as a drift's is. It takes back what only loose exchanges confirmed.
+  std::uint8_t drifted : 6 = 0;
 };
 
 struct Reading {

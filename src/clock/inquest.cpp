@@ -77,11 +77,14 @@ Inquest::Finding Inquest::hear(const Case& change) {
   const bool raises = raises_a_question(change);
   const bool upset = change.cause != Disruption::kNone || change.region_lost ||
                      next.model.contradictions > before.model.contradictions;
+  const bool was_open = open_;
   // What goes wrong on this page says nothing of the lost one's readings.
   if (question_.inherited && (raises || upset)) open_ = false;
   if (!open_ && raises) {
     open_ = true;
-    question_ = {before, unconfirmed_, {unconfirmed_from_, unconfirmed_from_}};
+    const bool drifted = next.model.drifted != 0 && next.model.contradictions > before.model.contradictions;
+    if (was_open || !drifted) question_ = unconfirmed();
+    question_.last = before;
   }
   if (!fall_together(before, next)) {
     const ClockModel& model = next.model;
@@ -89,8 +92,13 @@ Inquest::Finding Inquest::hear(const Case& change) {
     unconfirmed_from_ =
         aim_at(model, model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at);
   }
-  return open_ ? decide(change) : Finding{};
+  const bool settles = was_open || open_ || next.model.loose == 0 || question_.since == 0;
+  const Finding finding = open_ ? decide(change) : Finding{};
+  if (settles && !open_) question_ = unconfirmed();
+  return finding;
 }
+
+Question Inquest::unconfirmed() const { return {{}, unconfirmed_, {unconfirmed_from_, unconfirmed_from_}}; }
 
 std::optional<Question> Inquest::bequest(const Terms& terms, std::uint64_t scale) const {
   if (!open_ && !terms.next.is_bounded()) return std::nullopt;

@@ -98,6 +98,7 @@ class Inquest {
   void inherit(Question question, std::uint64_t scale, RawTime now);
 
  private:
+  [[nodiscard]] Question unconfirmed() const;
   [[nodiscard]] Finding decide(const Case& change);
   // False if `next` excludes the bound in question. It closes the question if it confirms that.
   [[nodiscard]] bool fits(const Leg& next);
@@ -108,7 +109,7 @@ class Inquest {
   HostTime unconfirmed_from_{};
 
   bool open_ = false;
-  Question question_;
+  Question question_;  // While none is open, it has the start of the one that a drift would raise.
 };
 
 }  // namespace cotime::clock

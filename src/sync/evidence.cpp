@@ -100,6 +100,11 @@ Evidence::Reception Evidence::add(const ptp::Sample& sample) {
   return {std::nullopt, bracket};
 }
 
+bool Evidence::is_near(const ptp::Sample& sample) const {
+  return !empty() && sample.t2 >= own_.latest().at &&
+         distance(at(sample.t2).offset, own_.alone(bracket_of(sample))) < real(kSyncedLimit);
+}
+
 void Evidence::begin(const Bracket& bracket) {
   own_.begin(bracket);
   since_ = last_round_ = bracket.received;

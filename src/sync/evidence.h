@@ -46,6 +46,10 @@ class Evidence {
   Reception add(const ptp::Sample& sample);
   void end_round(double asymmetry, double steered_ppm = 0);
 
+  // Whether the sample fits what is proved, or misses it by less than a jump of the counter that matters
+  // would.
+  [[nodiscard]] bool is_near(const ptp::Sample& sample) const;
+
   // A model is about to start at this time.
   void check_order(RawTime time);
 

@@ -36,6 +36,12 @@ bool is_possible(const Calibration& calibration, const Evidence& evidence) {
   return std::abs(calibration.frequency_ppb) * kPpb <= evidence.assumptions().envelope().max_ppm * kPpm;
 }
 
+// Once the truth has drifted across an edge of the interval, no message comes nearer to that edge than its
+// own delay. That is over a quarter of the width, unless the path is more lopsided than three to one.
+bool is_firm(const Delays& excess, const Interval& proved) {
+  return std::max(excess.to_host, excess.to_guest) <= proved.width() / 4;
+}
+
 }  // namespace
 
 Synchronizer::Synchronizer(const Settings& settings)
@@ -121,10 +127,10 @@ void Synchronizer::disrupt() {
   start_afresh();
 }
 
-void Synchronizer::heed_contradictions() {
+void Synchronizer::heed_contradictions(bool slight) {
   if (contradictions_ == evidence_.contradictions()) return;
   contradictions_ = evidence_.contradictions();
-  contradicted_ = true;
+  if (!std::exchange(contradicted_, true)) drifted_ = slight;
   const Assumptions& assumptions = evidence_.assumptions();
   assumptions.note_failures(memory_.failures, std::exchange(has_floors_, assumptions.has_floors()));
   start_afresh();
@@ -139,17 +145,19 @@ void Synchronizer::start_afresh() {
 
 std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
   if (!in_range(sample)) return ptp::Discard::kMalformed;
+  const bool near = evidence_.is_near(sample);
   const Evidence::Reception reception = evidence_.add(sample);
-  heed_contradictions();
+  heed_contradictions(near);
   if (!reception.discard) estimate_from(sample, reception.bracket);
   return reception.discard;
 }
 
 ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   evidence_.check_order(from);
+  heed_contradictions(false);
   if (excess_)
     evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns), timescale_.steered_ppm);
-  heed_contradictions();
+  heed_contradictions(true);
   if (excess_) {
     estimator_.end_round(evidence_.latest(), policy_.period(), evidence_.fit());
     measure_frequency();
@@ -166,6 +174,8 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   offered_withdrawal_ =
       std::exchange(withdrawn_, false) || unshared || dropped || !assurances_.pauses_are_marked;
   next.withdraws = offered_withdrawal_ ? 1 : 0;
+  next.loose = excess_ && is_firm(*excess_, evidence_.latest().offset) ? 0 : 1;
+  next.drifted = drifted_ ? 1 : 0;
   excess_.reset();
   asked_ = false;
   if (!assurances_.pauses_are_marked) next = unvouched(next);

@@ -98,7 +98,7 @@ class Synchronizer {
  private:
   void estimate_from(const ptp::Sample& sample, const Bracket& bracket);
   void start_afresh();
-  void heed_contradictions();
+  void heed_contradictions(bool slight);
   void measure_frequency();
   [[nodiscard]] double known_frequency() const;
   [[nodiscard]] clock::ClockModel choose_model(const clock::ClockModel& current, RawTime from);
@@ -123,9 +123,10 @@ class Synchronizer {
   PerPath<std::optional<Delays>> last_by_path_;
   std::uint64_t contradictions_ = 0;  // Those of the evidence that the rest has started afresh for.
   bool contradicted_ = false;         // Since the last model.
-  bool withdrawn_ = false;            // Likewise: the host has changed what it says of its reference.
-  bool offered_withdrawal_ = false;   // In the last model.
-  std::uint32_t counted_ = 0;         // For the page, which may drop a model.
+  bool drifted_ = false;              // See ClockModel.
+  bool withdrawn_ = false;  // Since the last model, the host has changed what it says of its reference.
+  bool offered_withdrawal_ = false;  // In the last model.
+  std::uint32_t counted_ = 0;        // For the page, which may drop a model.
   Nanos slew_left_{};
   Nanos expected_gap_{};
   Nanos holdover_margin_{};

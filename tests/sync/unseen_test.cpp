@@ -49,25 +49,53 @@ TEST(Unseen, ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong) {
   EXPECT_TRUE(takes_back_the_jump(4us));
 }
 
+// Gives the start of the stretch that is found wrong, which must hold every false bound.
+HostTime drift(Rig& rig, double ramp) {
+  rig.world.wander = [ramp, from = rig.world.elapsed()](double now) { return ramp * (now - from); };
+  HostTime first_false = HostTime::max();
+  std::optional<clock::Stretch> found;
+  for (int step = 0; step < 1000 && !found; ++step, found = rig.take_retracted()) {
+    if (rig.run(0.01).dishonest != 0) first_false = std::min(first_false, rig.reading().time);
+  }
+  EXPECT_TRUE(found && first_false != HostTime::max()) << ramp;
+  const HostTime from = found.value_or(clock::Stretch{}).from;
+  EXPECT_LE(from, first_false) << ramp;
+  return from;
+}
+
 TEST(Unseen, ADriftOutOfTheEnvelopeIsFoundWrongFromItsFirstFalseBound) {
   std::uint64_t seed = 0;
-  bool in_time = true;
   for (const double ramp : {0.3, -0.3, 0.5, -0.5, 1.0, -1.0, 3.0, -3.0}) {
     Rig rig(++seed);
     rig.run(8);
     const HostTime began = rig.reading().time;
-    rig.world.wander = [ramp, from = rig.world.elapsed()](double now) { return ramp * (now - from); };
-    HostTime first_false = HostTime::max();
-    std::optional<clock::Stretch> found;
-    for (int step = 0; step < 1000 && !found; ++step, found = rig.take_retracted()) {
-      if (rig.run(0.01).dishonest != 0) first_false = std::min(first_false, rig.reading().time);
-    }
-    ASSERT_TRUE(found && first_false != HostTime::max()) << ramp;
-    const HostTime from = found.value_or(clock::Stretch{}).from;
-    in_time = in_time && from <= first_false;
-    EXPECT_GE(from, began) << ramp;
+    EXPECT_GE(drift(rig, ramp), began) << ramp;
   }
-  known_bug("drift-is-found-wrong-only-at-its-end", in_time);
+}
+
+TEST(Unseen, SoIsOneOfASharedOscillatorOrOnALopsidedPath) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    Rig rig(seed);
+    const bool shared = rig.assurances.shared_oscillator = seed < 8;
+    rig.world.walk_ppb = 0;
+    if (seed % 4 < 2) rig.world.to_host = [](World& world, Path) { return 900 + world.exponential(300); };
+    rig.run(8);
+    const HostTime began = rig.reading().time;
+    EXPECT_GE(drift(rig, (shared ? 0.05 : 0.5) * (seed % 2 == 0 ? 1 : -1)), began) << seed;
+  }
+}
+
+TEST(Unseen, AJumpTakesBackOneRoundThoughNoExchangeHasBeenTightOfLate) {
+  for (const Nanos jump : {-20'000us, -5us, 5us, 1000us}) {
+    Rig rig(1);
+    rig.run(8);
+    rig.world.to_host = [](World&, Path) { return 900; };
+    rig.run(0.5);
+    const HostTime jumped = rig.reading().time;
+    rig.freeze(0, jump, false);
+    rig.run(0.1);
+    EXPECT_GE(rig.take_retracted().value_or(clock::Stretch{}).from, jumped - 9ms) << jump.count();
+  }
 }
 
 TEST(Unseen, AJumpBeforeOtherSettingsIsFoundThoughThePageDropsTheirFirstModel) {
