@@ -38,6 +38,8 @@ void Reconciler::locate(std::uint64_t region, std::uint64_t host, const std::opt
   if (earlier && is_ours(earlier->record) && earlier->durable_version < earlier->record.version) {
     earlier_offer_ = *earlier;
     drafts_.push_back(earlier->record);
+  } else if (earlier) {
+    left_in_region_ = earlier->record;
   }
   reconcile();
 }
@@ -149,6 +151,9 @@ Record Reconciler::also_wanted() const {
 }
 
 Offer Reconciler::offer() const {
+  // Both disks may have lost it, so it stays on offer until a copy has turned up.
+  if (newest_.version == 0 && is_ours(left_in_region_))
+    return {ticket_, guest_, left_in_region_.version, left_in_region_, place_.value().host};
   return {.ticket = ticket_,
           .guest = guest_,
           .durable_version = std::max(durable_.version, earlier_offer_.durable_version),

@@ -86,6 +86,7 @@ class Reconciler {
   bool own_unread_ = false;
   bool has_drafted_ = false;
   Offer earlier_offer_;
+  Record left_in_region_;  // By an earlier agent, as durable.
   std::vector<std::string> notes_;
 };
 

@@ -98,6 +98,7 @@ class Services : public testing::Test {
         [=](auto, const fs::path& file) { return file.parent_path() == state ? faults : disk::Faults{}; });
   }
 
+  store::Mailboxes& mailboxes() { return store::mailboxes_of(region_->as<transport::GuestRegion>()); }
   void empty_the_mailboxes() { region_->as<transport::GuestRegion>().calibration = {}; }
   bool is_stored() try { return save() != nullptr; } catch (const control::Failed&) {
     return false;
@@ -233,6 +234,23 @@ TEST_F(Services, ARecordThatTurnsUpAfterAFailedSaveIsStillTakenIn) {
   afflict(host_state(), {});
   ASSERT_TRUE(eventually([&] { return !adopted().empty(); }));
   EXPECT_THAT(adopted(), ElementsAre(kLearned));
+}
+
+TEST_F(Services, BothCopiesAreRepairedFromARegionThatIsLeft) {
+  const auto saved = save();
+  stop_agent();
+  stop_daemon();
+  disk::wipe(guest_state());
+  disk::wipe(host_state());
+  for (int starts = 0; starts < 2; ++starts) {
+    stop_agent();
+    const auto earlier = mailboxes().offer().read();
+    start_agent();
+    ASSERT_TRUE(eventually([&] { return mailboxes().offer().read() != earlier; }));
+  }
+  start_daemon();
+  EXPECT_EQ(show().at("version"), saved.at("version"));
+  EXPECT_THAT(show().at("notes").dump(), HasSubstr("repaired"));
 }
 
 TEST_F(Services, TheLossOfBothCopiesIsReported) {
