@@ -72,6 +72,10 @@ Verdict judge(const Terms& terms, Cover ceiling, const View& view) {
   if (const HostTime step = proved == kUnbounded ? stair : std::min(stair, ceiling.foot());
       step > reading.time)
     reading = {step, kUnbounded, Status::kHoldover};
+  // One that has come to the end of its range stands there. A disruption would spoil the evidence for a
+  // consent.
+  if (ns(reading.time) >= Cover::kFarthest && ns(ceiling.foot()) >= Cover::kFarthest / 2)
+    reading = {host_time(Cover::kFarthest - 1), kUnbounded, Status::kHoldover};
   const bool went_back = view.counter < terms.published_at || reading.time < ceiling.foot();
   const bool out_of_range = ns(reading.time) >= Cover::kFarthest;
   const bool elsewhere = view.host.timescale != 0 && view.host.timescale != leg.timescale;

@@ -1,6 +1,7 @@
 """When the real programs set a guest's clock: at its first sync, and by consent."""
 
 import json
+import mmap
 import select
 import socket
 import time
@@ -104,3 +105,20 @@ def test_a_consent_that_is_used_after_its_command_has_ended_leaves_no_file(plant
     assert asked.wait(60) == 3 and file.exists()
     plant.boot("press", *counter.flags)
     wait_for(lambda: not file.exists(), 10, "end of the consent")
+
+
+def test_a_consent_mends_a_ceiling_at_the_end_of_its_range(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    quantum = 2**16
+    with open(f"{plant.clock('press')}.ceiling", "r+b") as file:
+        words = memoryview(mmap.mmap(file.fileno(), 8)).cast("Q")
+
+    def stands_at_the_end():
+        words[0] = 2**62 - quantum + words[0] % quantum
+        return plant.in_guest("press", "now")["time_ns"] > 2**61
+
+    wait_for(stands_at_the_end, 20, "held clock")
+    wait_for(lambda: plant.in_guest("press", "status")["needs_new_epoch"], 20, "wait for a new epoch")
+    plant.in_guest("press", "new-epoch")
+    plant.wait_until("press", "SYNCED")
