@@ -163,7 +163,8 @@ int Files::map(const char* path, Access access, const Files* earlier, MappedFile
   notes.shared = {.page = &result->page,
                   .ceiling = &result->ceiling_file.word,
                   .vmclock = &result->vmclock,
-                  .lost = &notes.lost};
+                  .lost = &notes.lost,
+                  .latest = &result->ceiling_file.latest};
   return map_counter(notes);
 }
 

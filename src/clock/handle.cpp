@@ -35,14 +35,6 @@ Past past_of(Mark mark, bool member, const Terms& terms) {
   return terms.change == Change::kSame || before_bend ? Past::kInOrder : Past::kOldModel;
 }
 
-// The same moment and the same truth, but at least `time`.
-void lift(Reading& reading, HostTime time) {
-  if (time <= reading.time) return;
-  if (reading.error != kUnbounded) reading.error += time - reading.time;
-  if (reading.error > kSyncedLimit) reading.status = Status::kHoldover;
-  reading.time = time;
-}
-
 // What a look comes to for one handle.
 struct Outcome {
   Reading reading;
@@ -186,12 +178,14 @@ bool HandleState::is_first_to_meet(const Look& seen, Count counted, std::uint64_
 // counter.
 void HandleState::read_carefully(const Shared& shared, Careful& result, bool doubts) {
   std::atomic<HostTime>& last = this_threads_last();
+  Latest& latest = latest_for(shared.member, *shared.latest);
   const Terms& terms = result.seen.terms;
   for (std::uint32_t least = 0;;) {
     const HostTime earlier = load(last);
     const std::uint64_t met = load(met_);
     const Count counted = load(count_);
     const Mark before = mark();
+    const std::uint64_t given = load(latest);
     look(shared, result.seen);
     result.generation = terms.generation;
     if (result.seen.ended || before.cover.ended() || terms.generation < before.generation) store(lost_, true);
@@ -214,10 +208,14 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     if (!result.lost &&
         !count(counted, terms.disruptions, least, outcome.disrupted, outcome.alone, disruptions))
       continue;
+    const std::uint64_t guests_epoch = terms.leg_at(result.seen.view.counter).model.epoch;
+    lift(outcome.reading,
+         outcome.reading.time + lag_behind(trace_of(outcome.reading.time, guests_epoch), given));
     const auto [time, error, status] = outcome.reading;
+    if (!outcome.stands) note_latest(latest, given, trace_of(time, guests_epoch));
     note(last, earlier, time);
-    const std::uint64_t epoch = outcome.alone ? private_epoch(result.lost ? kLostSpell : terms.consented)
-                                              : terms.leg_at(result.seen.view.counter).model.epoch;
+    const std::uint64_t epoch =
+        outcome.alone ? private_epoch(result.lost ? kLostSpell : terms.consented) : guests_epoch;
     result.reading = {ns(time), error.count(), static_cast<std::int32_t>(status), disruptions, epoch};
     result.stands = outcome.stands;
     return;

@@ -39,15 +39,13 @@ class HandleState {
   // With `doubts`, the handle has no bound from now until the agent publishes again.
   void read_carefully(const Shared& shared, Careful& result, bool doubts = false);
 
-  // The usual case: a bounded model, and nothing amiss. False in any other. It writes what threads share only
-  // once in a quantum. `may_go_on` is asked while the agent is silent.
+  // The usual case: a bounded model, and nothing amiss. False in any other. `may_go_on` is asked while the
+  // agent is silent.
   template <class Counter, class MayGoOn>
-  [[nodiscard, gnu::always_inline]] bool read_quickly(const Page& page, Ceiling& ceiling,
-                                                      const records::HostStatus& status,
-                                                      const records::VmclockPage& vmclock,
-                                                      const std::atomic<bool>& lost, const bool& member,
-                                                      const Counter& counter, MayGoOn may_go_on,
-                                                      Issued& result);
+  [[nodiscard, gnu::always_inline]] bool read_quickly(
+      const Page& page, Ceiling& ceiling, Latest& members_latest, const records::HostStatus& status,
+      const records::VmclockPage& vmclock, const std::atomic<bool>& lost, const bool& member,
+      const Counter& counter, MayGoOn may_go_on, Issued& result);
 
   // For a handle that cannot touch its files at all.
   [[nodiscard]] Issued at_mark() const;
@@ -95,6 +93,20 @@ class HandleState {
     return lasts_[reinterpret_cast<std::uintptr_t>(thread) * 0x9E37'79B9'7F4A'7C15U >> (64 - kThreadBits)];
   }
 
+  // An observer shares it only among its threads.
+  [[nodiscard, gnu::always_inline]] Latest& latest_for(bool member, Latest& members) {
+    return member ? members : latest_;
+  }
+
+  // `seen` is from before the counter. It may fall, as after a consent, unless another reader has been here
+  // since.
+  [[gnu::always_inline]] static void note_latest(Latest& latest, std::uint64_t seen, std::uint64_t trace) {
+    for (;;) {
+      const std::uint64_t found = swap_unless_lost(latest, seen, trace);
+      if (std::exchange(seen, found) == found || static_cast<std::int64_t>(found - trace) >= 0) return;
+    }
+  }
+
   [[nodiscard]] std::atomic<HostTime>& this_threads_last();
   [[nodiscard]] Mark mark() const;
   [[nodiscard]] bool swap_mark(Mark seen, Mark next);
@@ -117,6 +129,7 @@ class HandleState {
   std::atomic<std::uint64_t> doubted_{0};  // A generation in which it runs on alone, with no bound.
   std::atomic<bool> lost_{false};          // For good, even if the files come to look whole again.
   std::uint64_t name_ = draw_name();
+  alignas(64) Latest latest_{0};
   std::array<Last, std::size_t{1} << kThreadBits> lasts_{};
 
   [[nodiscard]] static std::uint64_t draw_name();
@@ -125,11 +138,13 @@ class HandleState {
 // The fence in the counter's read waits for all before it, so all that can comes after. Threads that share a
 // physical core pay for each instruction, so each word is loaded where it is used.
 template <class Counter, class MayGoOn>
-inline bool HandleState::read_quickly(const Page& page, Ceiling& ceiling, const records::HostStatus& status,
-                                      const records::VmclockPage& vmclock, const std::atomic<bool>& lost,
-                                      const bool& member, const Counter& counter, MayGoOn may_go_on,
-                                      Issued& result) {
+inline bool HandleState::read_quickly(const Page& page, Ceiling& ceiling, Latest& members_latest,
+                                      const records::HostStatus& status, const records::VmclockPage& vmclock,
+                                      const std::atomic<bool>& lost, const bool& member,
+                                      const Counter& counter, MayGoOn may_go_on, Issued& result) {
   const std::uint64_t head = peek(page.head);
+  Latest& latest = latest_for(member, members_latest);
+  const std::uint64_t given = peek(latest);
   step(Step::kCounter, nullptr);
   const RawTime now = counter.now();
   const auto* const summaries = &page.slot(head).word(offsetof(Publication, summaries));
@@ -160,13 +175,13 @@ inline bool HandleState::read_quickly(const Page& page, Ceiling& ceiling, const 
   // The loads from here on wait for the counter. A host's time that is ahead only because it is read after
   // that is cleared by the careful read.
   const std::uint64_t zero = platform::zero_after(static_cast<std::uint64_t>(ns(now)));
-  const std::uint64_t latest =
+  const std::uint64_t highest =
       static_cast<std::uint64_t>(ns(time)) + static_cast<std::uint64_t>(error.count());
   const auto [signal, host] = peek_pair(platform::moved_by(zero, status.signal_word));
   if (rarely(signal != word(offsetof(Summary, markers.signal))) ||
       rarely(peek(platform::moved_by(zero, vmclock.disruption_marker)) !=
              word(offsetof(Summary, markers.vmclock))) ||
-      rarely(static_cast<std::int64_t>(host) > static_cast<std::int64_t>(latest)))
+      rarely(static_cast<std::int64_t>(host) > static_cast<std::int64_t>(highest)))
     return false;
   const Cover found{peek(platform::moved_by(zero, ceiling))};
   if (rarely(peek(platform::moved_by(zero, page.head)) != head) || rarely((head & Page::kEnded) != 0) ||
@@ -177,10 +192,13 @@ inline bool HandleState::read_quickly(const Page& page, Ceiling& ceiling, const 
   Last& last = last_of(thread);
   const bool owns = load(last.owner) == thread;
   if (rarely(time < load(last.owners)) && owns) return false;
+  const std::uint64_t trace = trace_of(time, result.reading.epoch);
+  if (rarely(lag_behind(trace, given) != Nanos::zero())) return false;
   const Cover wanted = Cover::of(time, head);
   if (rarely(found != wanted || load(cover_) != wanted.word) &&
       !raise(ceiling, lost, member, found, {wanted, head}))
     return false;
+  note_latest(latest, given, trace);
   if (rarely(!owns)) return note_shared(last, time);
   store(last.owners, time);
   return true;

@@ -20,6 +20,7 @@ struct Shared {
   const std::atomic<bool>* lost = nullptr;  // Set once one of the files is known to be.
   bool member = false;                      // The ceiling is mapped writable.
   bool counts_marks = false;                // Every view has them. Only the agent needs that.
+  Latest* latest = nullptr;
 };
 
 struct Look {

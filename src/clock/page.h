@@ -27,9 +27,13 @@ using Ceiling = std::atomic<std::uint64_t>;
 
 using BootId = std::array<char, 40>;
 
+// The trace_of() the last reading.
+using Latest = std::atomic<std::uint64_t>;
+
 struct alignas(4096) CeilingFile {
   Ceiling word;
-  alignas(1024) BootId boot;                             // As in its page's header.
+  alignas(128) Latest latest;  // Apart, so that observers do not pay for its writes.
+  alignas(1024) BootId boot;   // As in its page's header.
   alignas(2048) std::array<std::byte, 2048> agent_area;  // Members can write it.
 };
 

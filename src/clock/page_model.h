@@ -17,7 +17,11 @@ class PageModel {
   [[nodiscard]] Reading read(const View& view) {
     const Verdict verdict = look(view);
     doubted_ = entry_.terms.is_set() && verdict.disruption != Disruption::kNone;
-    return verdict.reading;
+    Reading reading = verdict.reading;
+    const std::uint64_t epoch = entry_.terms.leg_at(view.counter).model.epoch;
+    lift(reading, reading.time + lag_behind(trace_of(reading.time, epoch), latest_));
+    latest_ = trace_of(reading.time, epoch);
+    return reading;
   }
 
   // As cotime_synced_until(), just after `reading`.
@@ -72,6 +76,7 @@ class PageModel {
 
   Entry entry_;
   Cover ceiling_;
+  std::uint64_t latest_ = 0;
   ClockModel current_;
   HostTime synced_until_{};
   std::optional<Stretch> retracted_;

@@ -52,8 +52,9 @@ class Reader {
                                                       Issued& given) {
     const auto may_go_on = [this](RawTime now) { return !tracker_.look_is_due(now); };
     return files.handle.read_quickly(files.page, const_cast<Ceiling&>(files.ceiling_file.word),
-                                     files.own_host_status(), files.vmclock, files.notes.lost,
-                                     files.notes.shared.member, source, may_go_on, given);
+                                     const_cast<Latest&>(files.ceiling_file.latest), files.own_host_status(),
+                                     files.vmclock, files.notes.lost, files.notes.shared.member, source,
+                                     may_go_on, given);
   }
 
   // Other counters are read out of line, so that their arithmetic costs the plain one no registers.

@@ -91,6 +91,24 @@ struct Verdict {
   return Cover::of(verdict.reading.time, terms.generation, verdict.held);
 }
 
+// The same moment and the same truth, but at least `time`.
+constexpr void lift(Reading& reading, HostTime time) {
+  if (time <= reading.time) return;
+  if (reading.error != kUnbounded) reading.error += time - reading.time;
+  if (reading.error > kSyncedLimit) reading.status = Status::kHoldover;
+  reading.time = time;
+}
+
+// A time whose quantum is mixed with its epoch, so that a clock which was set back does not meet it again.
+[[nodiscard]] constexpr std::uint64_t trace_of(HostTime time, std::uint64_t epoch) {
+  return static_cast<std::uint64_t>(ns(time)) + (epoch * 0x9E37'79B9'7F4A'7C15U & ~Cover::kLowBits);
+}
+
+// A cover keeps order between quanta, and the trace of the `latest` reading keeps it within one.
+[[nodiscard]] constexpr Nanos lag_behind(std::uint64_t trace, std::uint64_t latest) {
+  return Nanos{(trace ^ latest) <= Cover::kLowBits && trace < latest ? latest - trace : 0};
+}
+
 // A model's best estimate of the reference, and the bound of that, whatever is still to be slewed.
 [[nodiscard]] HostTime aim_at(const ClockModel& model, RawTime now);
 [[nodiscard]] Nanos bound_at(const ClockModel& model, RawTime now);

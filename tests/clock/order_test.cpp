@@ -4,6 +4,7 @@
 #include <cstring>
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "clock/confinement.h"
 #include "clock/epoch.h"
@@ -754,6 +755,28 @@ TEST_F(Order, NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate) {
   rig.mark_by_vmclock();
   ASSERT_TRUE(distrusted(now(clock)));
   known_bug("member-reads-below-an-observer", now(clock).time_ns >= observed.time_ns);
+}
+
+TEST_F(Order, AJumpBackWithinAQuantumPutsNoMemberBelowAnotherAndNoThreadBelowItsHandle) {
+  rig.advance(top_of(rig.truth()) - rig.truth());
+  const Handle observer = open_as_observer(rig);
+  const cotime_reading last = now(clock);
+  ASSERT_EQ(now(observer).time_ns, last.time_ns);
+  rig.jump(-20us);
+  std::jthread([&] {
+    for (const cotime_reading& each : {now(rig.open()), now(observer)}) {
+      EXPECT_GE(each.time_ns, last.time_ns);
+      EXPECT_EQ(each.status, COTIME_HOLDOVER);
+    }
+  }).join();
+}
+
+TEST_F(Order, NobodyReadsBelowAnObserverAfterAJumpBackWithNoMarker) {
+  rig.advance(5ms);
+  const cotime_reading observed = now(open_as_observer(rig));
+  ASSERT_EQ(observed.status, COTIME_SYNCED);
+  rig.jump(-1ms);
+  known_bug("jump-back-without-a-date", now(clock).time_ns >= observed.time_ns);
 }
 
 TEST_F(Order, NoMemberCanSetTheOthersClockAhead) {

@@ -30,6 +30,7 @@ constexpr int kTurns = 1000;
 struct FileSet {
   Page page;
   Ceiling ceiling;
+  Latest latest;
   std::atomic<bool> cut;
   bool lost;
 };
@@ -218,6 +219,10 @@ void plant(Step what, const void* word) {
   if ((world.plan.planted == Planted::kNoLastTime && is_last_time) ||
       (world.plan.planted == Planted::kNoDate && word == &host.marked.time_ns))
     tell(word, 0);
+  // The latest time would make up for either of these within a quantum.
+  if ((world.plan.planted == Planted::kNoLastTime || world.plan.planted == Planted::kNoVeto) &&
+      word == &files.latest)
+    tell(word, 0);
   if (what == Step::kSwap) lie_about_swap(word);
   if (what == Step::kLoad && before.after_counter && world.running != kAgent)
     lie_about_second_look(word, before);
@@ -237,7 +242,8 @@ void yield() {
 
 Shared shared_of(int files, bool member) {
   FileSet& set = guest.files[files];
-  return {&set.page, &set.ceiling, &host, &vmclock, platform::Counter(counter_file.header), &set.cut, member};
+  return {&set.page, &set.ceiling, &host, &vmclock,   platform::Counter(counter_file.header),
+          &set.cut,  member,       false, &set.latest};
 }
 
 // As Reader and Tracker do. `lost` tells whether it began on lost files.
@@ -246,7 +252,7 @@ cotime_reading read(Attachment*& attachment, bool member, bool follows, bool& lo
   const Shared shared = shared_of(from->files, member);
   lost = guest.files[from->files].lost;
   if (Issued given; from->handle.read_quickly(
-          *shared.page, *shared.ceiling, host, vmclock, *shared.lost, member, shared.counter,
+          *shared.page, *shared.ceiling, *shared.latest, host, vmclock, *shared.lost, member, shared.counter,
           [](RawTime) { return true; }, given))
     return given.reading;
   HandleState::Careful result;

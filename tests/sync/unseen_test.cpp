@@ -125,13 +125,13 @@ TEST(Unseen, AJumpBackWithNoDateKeepsOrder) {
   EXPECT_GE(rig.reading().time, before);
 }
 
-TEST(Unseen, AJumpBackWithNoMarkerCostsOrderAQuantumAtMost) {
+TEST(Unseen, AJumpBackWithNoMarkerKeepsOrderAmongMembers) {
   const clock::Line line{RawTime{1s}, clock::foot_of(HostTime{5s}), {clock::Rate::kOne}};
   clock::PageModel page;
   page.publish({line, line, {500ns}, clock::Status::kSynced, 1}, {RawTime{1s}, {}, {1}});
   const RawTime foot = line.anchor + 100 * clock::kQuantum;
   const HostTime before = page.read({foot + 40us, {}, {1}}).time;
-  known_bug("jump-back-without-a-date", page.read({foot + 20us, {}, {1}}).time >= before);
+  EXPECT_GE(page.read({foot + 20us, {}, {1}}).time, before);
   EXPECT_GE(page.read({foot - 1ns, {}, {1}}).time, before);
 }
 
