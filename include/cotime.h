@@ -31,8 +31,8 @@ typedef struct {
 
 /* Returns 0 or a negative errno. A null path means $COTIME_CLOCK, else /run/cotime/clock.
  * -ENOENT: no agent has run. -EINVAL: not a clock page. -EPROTO: a page of another layout version.
- * -ESTALE: a page from an earlier boot. -ENODEV: a sandbox hides the guest's region or vmclock device, and no
- * agent is running to lend it. -EAGAIN: the limit on locked memory is reached.
+ * -ESTALE: a page from an earlier boot. -ENODEV: the guest's region or vmclock device is hidden or closed to
+ * this user, and no agent is running to lend it. -EAGAIN: the limit on locked memory is reached.
  * The first call installs a SIGBUS handler for the library's own files, which passes on any other fault. */
 int cotime_open(const char* path, cotime_clock** clock);
 void cotime_close(cotime_clock* clock);

@@ -14,7 +14,7 @@ struct NowArguments {
 };
 
 int show_now(const NowArguments& arguments) {
-  const nlohmann::json reading = take_reading(arguments.clock);
+  const nlohmann::json reading = take_any_reading(arguments.clock);
   if (arguments.json) {
     print_json(reading);
   } else {

@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "cli/text.h"
+#include "clock/glance.h"
 #include "clock/page.h"
 #include "monitor/describe.h"
 
@@ -18,6 +19,16 @@ namespace {
 bool has_had_an_agent(const std::filesystem::path& page) {
   std::error_code unknown;
   return std::filesystem::exists(clock::beside(page, ".lock"), unknown);
+}
+
+nlohmann::json describe(const cotime_reading& now, bool member) {
+  return {{"time_ns", now.time_ns},
+          {"error_ns", now.error_ns},
+          {"status", name(static_cast<monitor::State>(now.status))},
+          {"disruptions", now.disruptions},
+          {"epoch", now.epoch},
+          {"member", member},
+          {"holdover_margin_ns", 0}};
 }
 
 }  // namespace
@@ -35,14 +46,9 @@ OpenClock open_clock(const std::filesystem::path& page) {
 nlohmann::json take_reading(const std::filesystem::path& page) {
   const OpenClock clock = open_clock(page);
   const cotime_reading now = cotime_now(clock.get());
-  nlohmann::json reading{{"time_ns", now.time_ns},
-                         {"error_ns", now.error_ns},
-                         {"status", name(static_cast<monitor::State>(now.status))},
-                         {"disruptions", now.disruptions},
-                         {"epoch", now.epoch},
-                         {"member", cotime_is_member(clock.get()) != 0}};
-  reading["holdover_margin_ns"] =
-      now.status == COTIME_SYNCED ? std::max(cotime_synced_until(clock.get()), now.time_ns) - now.time_ns : 0;
+  nlohmann::json reading = describe(now, cotime_is_member(clock.get()) != 0);
+  if (now.status == COTIME_SYNCED)
+    reading["holdover_margin_ns"] = std::max(cotime_synced_until(clock.get()), now.time_ns) - now.time_ns;
   if (cotime_standing standing{}; cotime_host_standing(clock.get(), &standing) == 0)
     reading["host_clock"] = monitor::describe(standing);
   for (const auto& [scale, translate] :
@@ -54,6 +60,13 @@ nlohmann::json take_reading(const std::filesystem::path& page) {
     reading[fmt::format("{}_status", scale)] = name(static_cast<monitor::State>(translated.status));
   }
   return reading;
+}
+
+nlohmann::json take_any_reading(const std::filesystem::path& page) try {
+  return take_reading(page);
+} catch (const std::runtime_error&) {
+  if (const auto now = clock::glance_at(page)) return describe(*now, false);
+  throw;
 }
 
 std::string wait_until_synced(const std::filesystem::path& page, double margin_s, double timeout_s) {

@@ -18,6 +18,9 @@ using OpenClock = std::unique_ptr<cotime_clock, decltype(&cotime_close)>;
 // The fields of a cotime_reading, with its UTC and TAI and "host_clock" where the host has published them.
 [[nodiscard]] nlohmann::json take_reading(const std::filesystem::path& page);
 
+// The same, but a user who lacks only the agent's loan gets the page's time, with no bound.
+[[nodiscard]] nlohmann::json take_any_reading(const std::filesystem::path& page);
+
 // Waits for the page too. Returns what was still lacking at the timeout, or nothing.
 [[nodiscard]] std::string wait_until_synced(const std::filesystem::path& page, double margin_s,
                                             double timeout_s);

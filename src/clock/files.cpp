@@ -181,7 +181,6 @@ int Files::attach_markers(const char* vmclock_path, const char* region_path,
       !platform::note_pluggable(&region, sizeof region, region_path))
     failure = ENOMEM;
   if (failure != 0) {
-    notes.markers_are_closed = failure == EACCES;
     platform::map_zeros_over(&region, offsetof(Files, notes) - offsetof(Files, region));
     return failure;
   }

@@ -46,10 +46,9 @@ struct Files {
     struct stat ceiling_file{};
     struct stat region_file{};  // Zeros if its path did not lead to it.
     bool region_is_device = false;
-    bool markers_are_closed = false;  // To this user.
-    bool in_memory = false;           // The page's folder does not outlast a boot.
-    const Files* earlier = nullptr;   // Of the same handle.
-    Record settled;                   // On their page.
+    bool in_memory = false;          // The page's folder does not outlast a boot.
+    const Files* earlier = nullptr;  // Of the same handle.
+    Record settled;                  // On their page.
   };
 
   // Maps the page at `path`, and its counter. Returns 0 or an errno, as cotime_open() does. With `earlier`

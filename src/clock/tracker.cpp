@@ -32,9 +32,10 @@ int attach(Files& files, const char* ceiling, std::span<const platform::Descript
   return files.attach_markers(files.page.vmclock.c_str(), files.page.region.c_str(), lent);
 }
 
+// The region is closed to most users, even outside a sandbox.
 bool lacks_the_agent(const Files& files, int failure) {
   return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ||
-         (failure == EACCES && files.notes.markers_are_closed);
+         (failure == EACCES && files.notes.ceiling_file.st_ino != 0);
 }
 
 // EBUSY if the loan was refused, or is of other files.
@@ -102,9 +103,8 @@ Tracker::Tracker(const std::filesystem::path& page)
     look_as_observer(*first, seen);
     first->handle.begin(seen);
     const Terms& terms = seen.terms;
-    // A handle without the region has no bound until it is lent that. Most users can get it in no other way.
-    const bool can_do_without =
-        first->notes.markers_are_closed || (terms.is_set() && !terms.markers.signal.present());
+    // A handle without the region would miss its markers, unless that is an absent device, which has none.
+    const bool can_do_without = terms.is_set() && !terms.markers.signal.present();
     const bool whole =
         first->notes.ceiling_file.st_ino != 0 && (first->notes.shared.status || can_do_without);
     failure = !whole ? ENODEV : seen.ceiling.present() ? 0 : ESTALE;

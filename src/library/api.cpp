@@ -31,7 +31,7 @@ const char* cotime_strerror(int result) {
       return "the clock page has another layout version than this library: finish the upgrade, by a "
              "reboot or /usr/libexec/cotime/finish-upgrade, and restart this program";
     case -ENODEV:
-      return "the guest's region or vmclock device is gone or hidden from this process, "
+      return "the guest's region or vmclock device is gone, closed to this user or hidden from this process, "
              "and no agent is there to lend it";
     case -EAGAIN:
       return "the limit on locked memory is reached: a handle needs 64 KiB more (ulimit -l, LimitMEMLOCK)";

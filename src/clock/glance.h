@@ -1,0 +1,17 @@
+// One reading for a user who may not open the region, while no agent can lend it.
+//
+// An application gets no handle in that way. Nobody could learn that it had no bound, so an audit would call
+// that time good.
+#pragma once
+
+#include <cotime.h>
+
+#include <filesystem>
+#include <optional>
+
+namespace cotime::clock {
+
+// It has no bound, and a private epoch. Empty if anything else is amiss.
+[[nodiscard]] std::optional<cotime_reading> glance_at(const std::filesystem::path& page);
+
+}  // namespace cotime::clock
