@@ -27,7 +27,7 @@ With the judge strict again, the same cut failed 3 runs of 6 without that step a
 | Trust the counter for up to half a second past the agent's last look | A short leap whose marker the cut erased would become a lead |
 | Name the new page only once the daemon has written its time into the new region | Handles would stand just as low meanwhile, and there may be no daemon |
 
-**Built for members, and not yet in the product.** In [experiments/latest_reading](../../experiments/latest_reading), members share the exact time of their last reading, and so do an observer's threads.
+**Fixed for members.** They now share the exact time of their last reading, and so do an observer's threads.
 A lower reading is lifted to it, with a bound that is as much wider. Holding the clock instead would turn any skew between CPUs into dropouts.
 
 | a read, over `clock_gettime`, in three alternating runs on a busy machine | without | with |

@@ -32,6 +32,9 @@ using Latest = std::atomic<std::uint64_t>;
 
 struct alignas(4096) CeilingFile {
   Ceiling word;
+  // A member sets these to 1, since the files may look sound again by the time that an agent comes.
+  std::atomic<std::uint64_t> found_lost;
+  std::atomic<std::uint64_t> doubted;
   alignas(128) Latest latest;  // Apart, so that observers do not pay for its writes.
   alignas(1024) BootId boot;   // As in its page's header.
   alignas(2048) std::array<std::byte, 2048> agent_area;  // Members can write it.
@@ -130,6 +133,7 @@ struct Page {
   PathField region;
   // One that the agent could not judge, since it had lost the files of that epoch. Their handles can.
   transport::Checksummed<transport::HostConsent> consent;
+  std::uint64_t has_tails;  // 1 if the page and the ceiling were given room past their ends.
   // A generation that has been put in force, plus kEnded once the page has. The ceiling names that generation
   // or the next.
   alignas(4096) std::atomic<std::uint64_t> head;

@@ -65,6 +65,12 @@ void look_as_observer(const Files& files, Look& seen) {
   return deleted;
 }
 
+// A handle that has only been waiting for its device has lost nothing.
+void tell_agent(const Files& files, const std::atomic<std::uint64_t>& word) {
+  if (files.notes.shared.member && files.notes.shared.status != nullptr)
+    static_cast<void>(swap_unless_lost(const_cast<std::atomic<std::uint64_t>&>(word), 0, 1));
+}
+
 // Whether the host's consent on the `next` page stood for the `lost` files. A region cannot say, since it may
 // be an old copy. An agent that has ended those files has judged their consent too.
 [[gnu::noinline]] bool had_consent(const Files& lost, const Page& next, const Terms& first) {
@@ -142,7 +148,10 @@ int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noe
 
 Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& read) noexcept {
   const auto following = [&](bool lost) { return follow(from, lost) ? Advice::kFollowed : Advice::kKeep; };
-  if (read.lost) return following(true);
+  if (read.lost) {
+    tell_agent(from, from.ceiling_file.found_lost);
+    return following(true);
+  }
   if (from.notes.shared.status == nullptr) return has_just_failed(from) ? Advice::kKeep : following(true);
   const Terms& terms = read.seen.terms;
   const View& view = read.seen.view;
@@ -164,7 +173,10 @@ Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& r
 
   // A handle with a bound asks only four times a second, for as long as its files have their names.
   if (!has_passed(kSilence / 2, named_at_.load(), view.counter)) return Advice::kKeep;
-  if (has_lost_its_name(from)) return follow(from, false) ? Advice::kFollowed : Advice::kDoubt;
+  if (has_lost_its_name(from)) {
+    tell_agent(from, from.ceiling_file.doubted);
+    return follow(from, false) ? Advice::kFollowed : Advice::kDoubt;
+  }
   // The look may take milliseconds, and a wait must not be on time by a reading from before it.
   named_at_.store(from.notes.shared.counter.now());
   return read.reading.status == COTIME_SYNCED ? Advice::kRenew : Advice::kKeep;

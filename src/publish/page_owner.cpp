@@ -120,6 +120,19 @@ BootId boot_at(const fs::path& page, const fs::path& counter) {
   return agrees ? ceiling->boot : this_boot();
 }
 
+// A file's *tail* is room past its end. Any cut takes it away, and no copy brings it back. A disk may count
+// blocks in other ways.
+bool has_tail(const struct stat& facts) { return facts.st_blocks * 512 > facts.st_size; }
+
+bool give_tail(const Descriptor& file) {
+  return is_in_memory(file) && ::fallocate(file.get(), FALLOC_FL_KEEP_SIZE, facts_of(file).st_size, 1) == 0 &&
+         has_tail(facts_of(file));
+}
+
+bool was_cut(const Page& page, const struct stat& page_file, const struct stat& ceiling_file) {
+  return page.has_tails == 1 && !(has_tail(page_file) && has_tail(ceiling_file));
+}
+
 std::uint64_t number_of(const Descriptor& file) { return file.get() < 0 ? 0 : file_number(facts_of(file)); }
 
 void check(int failure, const fs::path& path) {
@@ -297,10 +310,12 @@ MappedFiles PageOwner::draft() {
   header_.region_device = region.st_dev;
   platform::create_whole(folder.entry(page), {reinterpret_cast<const char*>(&header_), sizeof header_},
                          sizeof(Page), 0644, [&](ino_t inode) { header_.inode = inode; });
+  const bool has_tails = give_tail(opened_[kCeiling]) && give_tail(open_in(folder, page));
   MappedFiles files;
   check(Files::map(folder.plain_file(page).c_str(), Access::kWrite, nullptr, files), page);
   check(files->attach_ceiling(folder.plain_file(ceiling).c_str(), Access::kWrite), ceiling);
   files->ceiling_file.boot = header_.boot;
+  files->page.has_tails = has_tails ? 1 : 0;
   check(attach_markers(*files), sources_.region);
   return files;
 }
@@ -342,6 +357,11 @@ bool PageOwner::moves_to(const Files& files, const fs::path& region) {
   return true;
 }
 
+bool PageOwner::was_lost(const Files& files) {
+  return files.ceiling_file.found_lost == 1 ||
+         was_cut(files.page, files.notes.page_file, files.notes.ceiling_file);
+}
+
 bool PageOwner::has(const Files& files) const {
   const bool drafted = !installed(files);
   const struct stat page = facts_of(drafted ? fs::path{path_} += kDraftSuffix : path_);
@@ -349,7 +369,7 @@ bool PageOwner::has(const Files& files) const {
   return is_same_file(page, files.notes.page_file) && page.st_size == sizeof(Page) &&
          files.page.header == files.notes.header && is_same_file(ceiling, files.notes.ceiling_file) &&
          ceiling.st_size == sizeof(CeilingFile) && Cover{files.ceiling_file.word}.present() &&
-         !has_another_source(sources_, files.notes.header);
+         !was_cut(files.page, page, ceiling) && !has_another_source(sources_, files.notes.header);
 }
 
 void PageOwner::claim(const Files& files, bool is_set) {

@@ -42,6 +42,8 @@ class PageOwner {
   PageOwner(const std::filesystem::path& page, Sources sources);
 
   [[nodiscard]] Found find();
+  // True if files that find() gave have been lost and put back.
+  [[nodiscard]] static bool was_lost(const Files& files);
   // Goes on with all that find() gave.
   void resume(Files& files);
 

@@ -25,7 +25,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
   PageOwner::Found found = owner_.find();
   if (found.files) {
     // Nothing more may be published on a page whose readers miss the markers.
-    if (!found.has_region) found.files->notes.lost = true;
+    if (!found.has_region || PageOwner::was_lost(*found.files)) found.files->notes.lost = true;
     writer_.emplace(found.files->notes.shared, faults_);
     inherited_ = writer_->current();
     const auto note = note_in(found.files->page, found.files->ceiling_file);
@@ -297,6 +297,11 @@ Disruption Publisher::check() {
   const std::unique_lock staying(mending_, std::try_to_lock);
   has_looked_ = staying.owns_lock();
   if (!has_looked_) return Disruption::kNone;
+  if (files_->ceiling_file.found_lost == 1) files_->notes.lost = true;
+  if (files_->ceiling_file.doubted == 1) {
+    files_->ceiling_file.doubted = 0;
+    handed_over_ = true;
+  }
   const Disruption found = writer_->check();
   catch_up();
   caught_up_ = true;

@@ -61,7 +61,7 @@ class Publisher {
   // True if there was such a clock, yet neither the region nor the state folder knows of it.
   [[nodiscard]] bool has_lost_its_notes() const { return has_lost_its_notes_; }
 
-  // True once after each new page that goes on from another.
+  // True once after each new page that goes on from another, and after a member has found its region gone.
   [[nodiscard]] bool take_handover() { return handed_over_.exchange(false); }
 
   // Whether a handle may still be on lost files, as of the last mend(). For any thread.
