@@ -13,6 +13,7 @@
 #include "host/calibration_replica.h"
 #include "regions/regions.h"
 #include "rounds/timetable.h"
+#include "store/mailboxes.h"
 #include "store/samples.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"
