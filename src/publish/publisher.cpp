@@ -72,18 +72,23 @@ void Publisher::replace(PageOwner::Found& found) {
   adopt(note);
   if (reach && reach->consented) earlier_consent_ = reach->epoch;
   const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
-  const bool traced = reach || found.is_trace || destroyed;
-  const std::optional<bool> recalled = owner_.recalls_a_time(*next);
+  const bool recalled = look_back(*next, reach || found.is_trace || destroyed, is_watched);
+  // Only the handles are left of the clock that a consent was given for.
+  if (!reach && owner_.token() != 0 && recalled) note_.consent = {.clock = true, .handles = true};
+  start_over(std::move(next), reach);
+}
+
+// What may have come before the `next` files. With `traced`, the clock's folder shows that something did.
+// False if the region and the state folder deny it.
+bool Publisher::look_back(const Files& next, bool traced, bool is_watched) {
+  const std::optional<bool> recalled = owner_.recalls_a_time(next);
   had_time_ = traced || recalled.value_or(true);
   presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false;
-  if (!is_watched && ((had_time_ && (owner_.sources().follows_an_agent || owner_.had_applications(*next))) ||
-                      old_pages_.survivors().are_possible(*next, recalled.value_or(false))))
+  if (!is_watched && ((had_time_ && (owner_.sources().follows_an_agent || owner_.had_applications(next))) ||
+                      old_pages_.survivors().are_possible(next, recalled.value_or(false))))
     old_pages_.watch({});
-  // Only the handles are left of the clock that a consent was given for.
-  if (!reach && owner_.token() != 0 && recalled.value_or(true))
-    note_.consent = {.clock = true, .handles = true};
-  start_over(std::move(next), reach);
+  return recalled.value_or(true);
 }
 
 // An answer counts however late it is, until the clock has been set.
