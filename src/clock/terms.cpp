@@ -33,6 +33,14 @@ HostTime above_date(const Terms& terms, const Leg& leg, const View& view, HostTi
   return std::max(on(leg.timescale, view.marked), on(leg.timescale, view.marked_before)) + kSyncedLimit;
 }
 
+// A clock that has come to the end of its range stands there. A disruption would spoil the evidence for a
+// consent.
+Reading kept_within(const Reading& reading, HostTime step, Cover ceiling) {
+  const bool at_end = ns(reading.time) >= Cover::kFarthest && ns(ceiling.foot()) >= Cover::kFarthest / 2;
+  if (at_end) return {host_time(Cover::kFarthest - 1), kUnbounded, Status::kHoldover};
+  return step > reading.time ? Reading{step, kUnbounded, Status::kHoldover} : reading;
+}
+
 }  // namespace
 
 HostTime aim_at(const ClockModel& model, RawTime now) {
@@ -69,13 +77,7 @@ Verdict judge(const Terms& terms, Cover ceiling, const View& view) {
   // A clock with no bound climbs the stairs. One that has just gained a wide bound stays on the last, and
   // shows no bound while it stands. A stair is the foot of its quantum, so the ceiling tells of it if the
   // host's time is taken away.
-  if (const HostTime step = proved == kUnbounded ? stair : std::min(stair, ceiling.foot());
-      step > reading.time)
-    reading = {step, kUnbounded, Status::kHoldover};
-  // One that has come to the end of its range stands there. A disruption would spoil the evidence for a
-  // consent.
-  if (ns(reading.time) >= Cover::kFarthest && ns(ceiling.foot()) >= Cover::kFarthest / 2)
-    reading = {host_time(Cover::kFarthest - 1), kUnbounded, Status::kHoldover};
+  reading = kept_within(reading, proved == kUnbounded ? stair : std::min(stair, ceiling.foot()), ceiling);
   const bool went_back = view.counter < terms.published_at || reading.time < ceiling.foot();
   const bool out_of_range = ns(reading.time) >= Cover::kFarthest;
   const bool elsewhere = view.host.timescale != 0 && view.host.timescale != leg.timescale;
