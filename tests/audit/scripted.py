@@ -69,6 +69,7 @@ def main():
     sys.path.append(str(PREFIX / "lib/python3/dist-packages"))
     import cotime
 
+    note("interpreter", now_ns())
     threading.excepthook = lambda failure: (threading.__excepthook__(failure), os._exit(1))
     for job in (run_unchanged, call_wait):
         threading.Thread(target=job, daemon=True).start()

@@ -303,7 +303,10 @@ class Hearing:
 
     def judge_recovery(self):
         """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
-        silences = [span for name in self.readers for span in outside(self.seen_by[name], self.timeline.end)]
+        loading = [Span(max((boot.at for boot in self.timeline.boots if boot.at < ready), default=0), ready)
+                   for ready in map(self.time, self.lines("interpreter"))]  # Python takes seconds to start.
+        seen = (self.seen_by[name] + loading * (name in ("python", "run")) for name in self.readers)
+        silences = [span for spans in seen for span in outside(spans, self.timeline.end)]
         if "light" in self.lines("confined"):  # Among 64 guests to a core, a reader may wait so long for it.
             silences = [span for span in silences if span.until - span.at > 1]
         gaps = merged(self.gaps + silences)

@@ -58,7 +58,12 @@ def test_a_wrong_stretch_may_be_longer_only_by_what_was_stolen_within_it(stolen_
     assert run.frozen_ns({"at": 5, "wrong_for_ns": 1e9}) == frozen_ns
 
 
-def test_the_usual_few_percent_excuse_no_dropout():
+@pytest.fixture
+def no_excuse(monkeypatch):
+    monkeypatch.setattr("stolen_time.could_not_judge", pytest.fail)
+
+
+def test_the_usual_few_percent_excuse_no_dropout(no_excuse):
     stolen = StolenTime([])
     stolen.began = 100
     stolen.samples = [(step / 20, [0.03 * step / 20] * 8) for step in range(200)]
@@ -67,6 +72,6 @@ def test_the_usual_few_percent_excuse_no_dropout():
         Run(0, "", {"host": {"start_ns": 100e9}, "guests": [guest]}, None, stolen).assert_none("dropouts")
 
 
-def test_a_freeze_excuses_no_miss_that_is_longer():
+def test_a_freeze_excuses_no_miss_that_is_longer(no_excuse):
     with pytest.raises(AssertionError), unless_time_was_stolen(0.5, missed_by_s=0.6):
         raise AssertionError

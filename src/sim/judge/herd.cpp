@@ -98,7 +98,7 @@ std::size_t guests_that_moved(const Scenario& scenario, const Evidence& evidence
     // A guest that hurries chooses among several phases, so it shows no place that it could leave.
     const auto close = [&](Nanos first, Nanos next) { return next - first < period - reach; };
     const bool hurried = which == kDue && std::ranges::adjacent_find(earlier, close) != earlier.end();
-    if (hurried && 2 * in_phase(earlier, place) <= std::ssize(earlier)) continue;
+    if (hurried && 2 * in_phase(earlier, place) <= std::ssize(earlier)) period /= 4;
     if (2 * in_phase(later, place) <= std::ssize(later)) ++moved;
   }
   return moved;

@@ -72,7 +72,7 @@ def test_a_one_way_ramp_is_learned_saved_and_used_after_a_reboot(run):
     # A guest that was close before its reboot can have been hindered only from its save on.
     ramp, later = (5, 8), (11, 18)
     failed = [later if is_close(guest, 12, 14) else ramp for guest in range(4) if not is_close(guest, 16, 18)]
-    with run.unless_time_was_stolen(*min(failed, key=lambda span: run.stolen_s(*span), default=later)):
+    with run.unless_time_was_stolen(*min(failed, key=lambda span: run.frozen_s(*span), default=later)):
         assert not failed, run.output
 
 
