@@ -30,5 +30,6 @@ Those times are exact to a few microseconds, so the judge now also sees guests t
 Before it they had hurried, on any of four phases of the period, and the judge took the commonest for their place. After it they kept to one, and so seemed to have moved and gathered.
 
 Taking the place from earlier, unhurried rounds cured none of the four. Leaving out a guest that hurried cured all, but a second reader showed that it hid a real herd. So such a guest, and only such, is now in its place on any of the four phases.
+In the one host that this left, all guests had shifted by 720 µs at a power loss, and were as far apart as before. A shift that guests share is now no move.
 
 **Tests.** `Herd.NorAreGuestsThatTheMachineNoLongerWakesLate` and `Herd.GuestsThatCloseUpFromAdjacentPlacesAreOne`, in tests/sim/judge/conduct_test.cpp, the defect `falls_into_step` in tests/sim/planted, and `test_guests_that_stop_hurrying_together_are_no_herd`.

@@ -79,29 +79,47 @@ double resting_crowding(const Evidence& evidence, Nanos until) {
   return each.empty() ? 0 : each[each.size() / 2];
 }
 
-// How many guests have half or more of their rounds over `reach` from the place that they had before.
+// A guest's phase before a fault, and its rounds after it.
+struct Move {
+  Nanos period;
+  Nanos reach;
+  Nanos place{};
+  std::span<const Nanos> later;
+
+  [[nodiscard]] std::ptrdiff_t in_phase(std::span<const Nanos> starts, Nanos with) const {
+    return std::ranges::count_if(
+        starts, [&](Nanos start) { return (std::chrono::abs(start - with) + reach) % period < 2 * reach; });
+  }
+};
+
+// How many guests have half or more of their rounds over `reach` from the place that they had before. A shift
+// that they share brings none closer, so it does not count.
 std::size_t guests_that_moved(const Scenario& scenario, const Evidence& evidence, Times which,
                               const Span& before, const Span& after, Nanos reach) {
-  std::size_t moved = 0;
+  std::vector<Move> moves;
   for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest) {
-    Nanos period = scenario.guests.at(guest).agent_settings().period;
-    while (period > sync::kDefaultPeriod) period /= 2;
     const auto earlier = times_in(evidence.guests[guest].*which, before);
-    const auto later = times_in(evidence.guests[guest].*which, after);
-    if (earlier.empty() || later.empty()) continue;
-    const auto in_phase = [&](std::span<const Nanos> starts, Nanos with) {
-      return std::ranges::count_if(
-          starts, [&](Nanos start) { return (std::chrono::abs(start - with) + reach) % period < 2 * reach; });
-    };
+    Move move{.period = scenario.guests.at(guest).agent_settings().period,
+              .reach = reach,
+              .later = times_in(evidence.guests[guest].*which, after)};
+    while (move.period > sync::kDefaultPeriod) move.period /= 2;
+    if (earlier.empty() || move.later.empty()) continue;
     // Rounds that were held up start anywhere, so the commonest phase is the guest's place.
-    const Nanos place = std::ranges::max(earlier, {}, [&](Nanos start) { return in_phase(earlier, start); });
-    // A guest that hurries chooses among several phases, so it shows no place that it could leave.
-    const auto close = [&](Nanos first, Nanos next) { return next - first < period - reach; };
+    move.place = std::ranges::max(earlier, {}, [&](Nanos start) { return move.in_phase(earlier, start); });
+    // A guest that hurries chooses among four phases.
+    const auto close = [&](Nanos first, Nanos next) { return next - first < move.period - reach; };
     const bool hurried = which == kDue && std::ranges::adjacent_find(earlier, close) != earlier.end();
-    if (hurried && 2 * in_phase(earlier, place) <= std::ssize(earlier)) period /= 4;
-    if (2 * in_phase(later, place) <= std::ssize(later)) ++moved;
+    if (hurried && 2 * move.in_phase(earlier, move.place) <= std::ssize(earlier)) move.period /= 4;
+    moves.push_back(move);
   }
-  return moved;
+  const auto moved_but_for = [&](Nanos shift) {
+    return std::ranges::count_if(moves, [&](const Move& move) {
+      return 2 * move.in_phase(move.later, move.place + shift) <= std::ssize(move.later);
+    });
+  };
+  auto moved = moved_but_for(0ns);
+  for (const Move& move : moves) moved = std::min(moved, moved_but_for(move.later.back() - move.place));
+  return static_cast<std::size_t>(moved);
 }
 
 // The outages and pauses that enough guests come out of together.
