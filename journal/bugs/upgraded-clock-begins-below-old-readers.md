@@ -6,7 +6,8 @@
 
 **Cause.** The new agent took from the earlier page only the time at which its last model began. The old readers had run on along that model.
 
-**Fix.** It reads the model's two lines too, and follows them to the present counter, as it does with a bequest. If a marker has come since, the counter says nothing, and it begins at the model's start as before.
-So it does if only 0.5.0's copy of a lost page is left, which lacks the counter's scale. In both cases the old readers have no bound, and are in another epoch.
+**Fix.** It reads the model's two lines too, and follows them to the present counter, as it does with a bequest.
+At first it did so only if no marker had come, since the counter then says nothing of the time. But the old readers follow it all the same, unless the marker has a date, and a test with vmclock gave the same 98 s. So it now takes what they have, by their rule.
+If only 0.5.0's copy of a lost page is left, it begins at the model's start as before. The old readers then have no bound, and are in another epoch.
 
 **Tests.** `test_an_upgrade_goes_on_from_where_the_old_readers_have_got`, in tests/packaging/test_mixed_consent.py. The check in test_mixed_readers.py is exact again.

@@ -60,6 +60,19 @@ bool holds_a_consent(const platform::Descriptor& page) {
 
 }  // namespace
 
+// They follow the counter, unless a marker with a date holds them. That allows for some drift since the tie.
+HostTime EarlierCourse::time_at(const View& view, std::uint64_t our_scale) const {
+  constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
+  const bool last_fits = view.marked.timescale == tie.timescale;
+  const records::Dated& date = last_fits ? view.marked : view.marked_before;
+  const std::uint64_t marker = view.markers.signal.marker();
+  const bool is_news = (last_fits && view.dated_marker == marker) || date.time > tie.time;
+  if (marker == markers.signal.marker() || tie.timescale == 0 || date.timescale != tie.timescale || !is_news)
+    return held_time(model, rescaled(view.counter, our_scale, tick_scale));
+  const Nanos passed = std::max(date.time - tie.time, Nanos{});
+  return std::max(date.time, held_time(model, tied_at + passed + std::min(passed / 100, kMostDrift)));
+}
+
 std::optional<Reach> end_earlier_page(const platform::Descriptor& page, const PageHeader& ours) {
   Header header{};
   std::uint64_t head = 0;
@@ -77,9 +90,16 @@ std::optional<Reach> end_earlier_page(const platform::Descriptor& page, const Pa
     Line slew;
     std::array<std::uint64_t, 11> between;
     Markers markers;
+    std::uint64_t timescale;
+    records::Dated tie;
+    RawTime tied_at;
   } entry{};
   if (read_at(page, kEntriesAt + static_cast<off_t>(head / 4 % kEntries * sizeof(EntryWords)), entry))
-    reach->course = {{.target = entry.target, .slew = entry.slew}, entry.markers, header.tick_scale};
+    reach->course = {{.target = entry.target, .slew = entry.slew},
+                     entry.markers,
+                     header.tick_scale,
+                     entry.tie,
+                     entry.tied_at};
   return reach;
 }
 

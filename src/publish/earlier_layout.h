@@ -15,8 +15,13 @@ constexpr std::uint64_t kEarlierVersion = 2;
 // How a page of the earlier layout ran on from its last round.
 struct EarlierCourse {
   ClockModel model;
-  Markers markers;  // It holds only as long as these do.
+  Markers markers;  // Those that it accounts for.
   std::uint64_t tick_scale = 0;
+  records::Dated tie;  // A time that the host had passed at `tied_at`.
+  RawTime tied_at{};
+
+  // The most that its readers have at `view`, which is by a page with `our_scale`.
+  [[nodiscard]] HostTime time_at(const View& view, std::uint64_t our_scale) const;
 };
 
 // How far a clock is known to have got.

@@ -112,10 +112,7 @@ bool Publisher::leave_behind(bool ceiling_is_theirs) {
 // With no entry to go on from. `reach` is what the clock's folder still shows.
 void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const View view = view_of(next->notes.shared, {{0}});
-  if (reach && reach->course && reach->course->markers == view.markers) {
-    const RawTime now = rescaled(view.counter, next->notes.header.tick_scale, reach->course->tick_scale);
-    reach->time = held_time(reach->course->model, now);
-  }
+  if (reach && reach->course) reach->time = reach->course->time_at(view, next->notes.header.tick_scale);
   const auto bequest = Bequest::in(*next).read();
   // An old copy of the region fits no ceiling. With no ceiling, the host's consent is used by starting
   // afresh.

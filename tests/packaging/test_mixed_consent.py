@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -28,12 +29,13 @@ def programs(tmp_path_factory):
 
 
 class Guest:
-    def __init__(self, plant, programs, *releases, vouched=True):
+    def __init__(self, plant, programs, *releases, vouched=True, flags=()):
         self.plant, self.programs, self.agent, self.release = plant, programs, None, None
         plant.start_daemon()
         plant.boot("bystander")
         self.counter = CounterFile(plant.folder / "counter", plant.clock("bystander"))
         self.counter.jump(1000 * SECOND)
+        self.counter.flags += flags
         if not vouched:
             self.counter.flags.remove("--pauses-are-marked")
         best = "SYNCED" if vouched else "HOLDOVER"
@@ -153,11 +155,21 @@ def test_an_upgrade_keeps_a_consent_whose_need_the_old_agent_could_not_yet_tell(
     assert guest.steps_back_when_the_daemon_returns()
 
 
-def test_an_upgrade_goes_on_from_where_the_old_readers_have_got(plant, programs):
-    guest = Guest(plant, programs, "old")
+@pytest.mark.parametrize("marker", [None, "dated", "undated"])
+def test_an_upgrade_goes_on_from_where_the_old_readers_have_got(plant, programs, marker):
+    def write_vmclock(markers):
+        with vmclock.open("r+b") as page:
+            page.write(struct.pack("<4sIH2xIQ", b"VCLK", 4096, 1, 2 * markers, markers).ljust(4096, b"\0"))
+
+    (vmclock := plant.folder / "vmclock").touch()
+    write_vmclock(0)
+    guest = Guest(plant, programs, "old", flags=["--vmclock", vmclock])
     plant.kill(plant.daemon)
     guest.lose()
     guest.counter.jump(100 * SECOND)  # Time passes.
+    if marker == "dated":
+        plant.on_host("mark", "press")
+    write_vmclock(int(marker == "undated"))
     before = guest.ask("now")["time_ns"]
     guest.run_agent("new")
     assert 0 <= guest.ask("now")["time_ns"] - before < 50 * SECOND
