@@ -6,9 +6,10 @@
 
 **Cause.** The hook deletes the device's name in /dev/shm once QEMU has started. libvirt runs no hook for a hot plug, so QEMU makes a new file of zeros under that name.
 
-**Fix.** Every option below founders on other VMs seeing the name. But libvirt gives each QEMU a mount namespace of its own, unless told not to. So the hook leaves an empty file that nobody may open, and mounts the region over it in that one namespace.
+**Fix.** Every option below founders on other VMs seeing the name. But libvirt gives each QEMU a mount namespace of its own, unless told not to. So the hook leaves a blank under the name, and mounts the region over it in that one namespace.
+At first that was an empty file of root's. The tester of the fix found that `cotime mark` took it for a region that had been cut, and that after a purge it kept the VM from starting. Now it is just what QEMU itself would make, which every release knows.
 
-**Open** where `qemu.conf` turns `namespaces` off, and after a clone's launch has taken the name, which ends the mount. The plugging is then refused, or `cotime vms` says that the device is blank. The manual gives the names that work, from `cotime provision`.
+**Open** where `qemu.conf` turns `namespaces` off, and after a clone's launch has taken the name, which ends the mount. `cotime vms` then says that the device is blank. The manual gives the names that work, from `cotime provision`.
 
 | option | outcome |
 |---|---|

@@ -74,7 +74,13 @@ bool confine_alias(const platform::Descriptor& file, const fs::path& alias, pid_
       ::open_tree(file.get(), "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH)};
   if (tree.get() < 0) throw_errno("cannot mount " + alias.string());
   const fs::path draft = name_beside(alias);
-  static_cast<void>(platform::Descriptor::open(draft, O_CREAT | O_EXCL, 0));
+  const struct stat user = platform::facts_of(platform::proc_folder(process));
+  const auto blank = platform::Descriptor::open(draft, O_WRONLY | O_CREAT | O_EXCL, 0600);
+  if (::ftruncate(blank.get(), platform::facts_of(file).st_size) != 0 ||
+      ::fchown(blank.get(), user.st_uid, user.st_gid) != 0) {
+    discard(draft);
+    return false;
+  }
   put_in_place(draft, alias);
   // Only a thread of its own goes there. A slave passes no mount back.
   std::async(std::launch::async, [&] {

@@ -18,8 +18,8 @@ void link_alias(const platform::Descriptor& file, const std::filesystem::path& a
 // The same with a symbolic link, for a file on another file system.
 void point_alias(const std::filesystem::path& file, const std::filesystem::path& alias);
 
-// Leaves the file under that name only in the process's own mount namespace. Others find an empty one that
-// they may not open, and the process loses its own when that goes. False, with no change, if it has our
+// Leaves the file under that name only in the process's own mount namespace. Others find the blank that a
+// QEMU would make, and the process loses its own when that goes. False if nothing changed, as when it has our
 // namespace.
 bool confine_alias(const platform::Descriptor& file, const std::filesystem::path& alias, pid_t process);
 

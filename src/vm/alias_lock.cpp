@@ -49,8 +49,7 @@ void unlock_alias(const Places& places, const fs::path& alias, const std::string
 void clear_unused_alias(const Places& places, const fs::path& alias) {
   const regions::FolderLock turn(places.running());
   const auto has_it = [&](const auto& launch) { return launch.second.alias == alias; };
-  std::error_code absent;
-  if (!turn.timed_out() && fs::file_size(alias, absent) == 0 && !fs::exists(lock_path(places, alias)) &&
+  if (!turn.timed_out() && !fs::exists(lock_path(places, alias)) &&
       std::ranges::none_of(launches_by_uuid(places), has_it))
     clear_alias(alias);
 }

@@ -21,7 +21,7 @@ void lock_alias(const Places& places, const std::filesystem::path& alias, const 
 void unlock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid,
                   const std::function<bool()>& confine = {});
 
-// Deletes the empty file that confine_alias() has left, once no running VM has that name for its device.
+// Deletes the blank that confine_alias() has left, once no running VM has that name for its device.
 void clear_unused_alias(const Places& places, const std::filesystem::path& alias);
 
 }  // namespace cotime::vm

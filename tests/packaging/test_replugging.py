@@ -5,7 +5,7 @@ import re
 import pytest
 
 from image import Image
-from libvirt_host import IS_ROOT, LibvirtHost
+from libvirt_host import HOOK, IS_ROOT, LibvirtHost
 from rig import wait_for
 from test_guide_steps import await_bound
 from test_libvirt import open_regions
@@ -36,7 +36,13 @@ def test_the_guest_gets_its_region_back_and_nobody_else_can_open_it(start, share
         each("attach-device")
         assert open_regions(host, "press") == ["press"]
         await_bound(guest)
-        assert (alias.stat().st_size, alias.stat().st_mode & 0o777) == (0, 0)
+        assert list(host.cotime("mark", "--all")["markers"]) == ["press"]
+        assert not any(alias.read_bytes())
     assert host.cotime("vms")["vms"][0]["vouched"]
     host.virsh("destroy", "press")
     assert not alias.exists()
+
+    host.virsh("start", "--paused", "press")
+    host.run("rm", HOOK)  # As a purge does.
+    host.virsh("destroy", "press")
+    host.virsh("start", "--paused", "press")
