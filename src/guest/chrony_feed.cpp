@@ -22,7 +22,9 @@ using nlohmann::json;
 using platform::SocketAddress;
 using namespace std::chrono_literals;
 
-constexpr Nanos kPeriod = 100ms;
+// A change of the host's rate goes uncorrected for a few of these.
+constexpr Nanos kPeriod = 25ms;
+constexpr Nanos kOldestLook = 100ms;
 constexpr const char* kNotReading = "chronyd is not reading";
 
 struct SockSample {
@@ -88,7 +90,7 @@ class ChronyFeed final : public Service {
     }
 
     // A guest stays SYNCED long after its daemon has died, but the host's clock is steered on unseen.
-    if (Nanos{host.age_ns} > kPeriod)
+    if (Nanos{host.age_ns} > kOldestLook)
       return {"waiting", "the daemon has not looked at the host's clock lately"};
     if (!is_worth_sending()) return {"failing", kNotReading, comparison};
     const auto micros = std::chrono::floor<std::chrono::microseconds>(comparison->system_time);

@@ -127,12 +127,12 @@ def corrections(plant, behind, seconds):
     noise = random.Random(1)
     before, began = len(log(plant, "tracking")), time.monotonic()
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
-        for _ in range(seconds * 10):
+        for _ in range(seconds * 40):
             offset = behind(time.monotonic() - began) + noise.gauss(0, 50e-9)
             now = divmod(time.time_ns() // 1000, 10**6)
             sample = struct.pack("qqdiiii", *now, offset, 0, 0, 0, 0x534F434B)
             sender.sendto(sample, str(plant.folder / "chrony.cotime.sock"))
-            time.sleep(0.1)
+            time.sleep(0.025)
     return [-float(row[6]) for row in log(plant, "tracking")[before:] if row[2] == "COTM"]
 
 
@@ -151,7 +151,7 @@ def test_the_system_clock_stays_within_1us_when_the_host_begins_to_slew(plant):
     """With no steps, chronyd corrects its own clock even under -x. Each correction is then an error found."""
     start_shipped_chronyd(plant, "rtcsync", "makestep")
     assert abs(corrections(plant, lambda _: 0, 3)[-1]) < 1e-6
-    found = corrections(plant, lambda since: 20e-6 * since, 3)
+    found = corrections(plant, lambda since: 100e-6 * since, 3)
     assert found
     with the_bug():
         assert max(map(abs, found)) < 1e-6
@@ -163,11 +163,11 @@ def start_other_host(plant, **clocks):
 
 
 @contextlib.contextmanager
-def refclock(path):
+def refclock(path, patience=10):
     """Stands in for chronyd's socket. Gives a function that returns the leap field of the next sample."""
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
         listener.bind(str(path))
-        listener.settimeout(10)
+        listener.settimeout(patience)
         yield lambda: struct.unpack("qqdiiii", listener.recv(64))[4]
 
 
@@ -195,6 +195,17 @@ def test_a_host_that_follows_nothing_is_fed_as_another_source_if_there_is_one(pl
     with refclock(plant.folder / "feed-free.sock") as leap:
         assert leap() == 0
         wait_for(lambda: "chronyd is told so" in feed(plant)["detail"], 10, "word of the host's state")
+
+
+def test_a_full_queue_does_not_make_a_host_that_follows_nothing_pass_for_one_that_does(plant):
+    with refclock(plant.folder / "feed-free.sock"), refclock(plant.folder / "feed.sock", patience=2) as leap:
+        with contextlib.ExitStack() as senders, pytest.raises(BlockingIOError):
+            while True:
+                sender = senders.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+                sender.sendto(b"", socket.MSG_DONTWAIT, str(plant.folder / "feed-free.sock"))
+        start_other_host(plant, OTHER_FREE="1")
+        with pytest.raises(TimeoutError):
+            leap()
 
 
 def test_the_doctor_finds_a_system_clock_that_is_fed_but_wrong(plant):
