@@ -13,6 +13,7 @@ namespace {
 constexpr double kWellMeasuredPpm = 0.05;
 // A rate that has lasted less may be one of the slews with which a time daemon starts.
 constexpr Nanos kLastingRate = std::chrono::minutes{1};
+constexpr double kMostCorrectionPpm = 250;  // No sound oscillator needs more.
 
 ReferenceRate::Measured rate_between(const ReferenceRate::Sighting& from, const ReferenceRate::Sighting& to) {
   const double least = real(to.before - from.after) - 2 * kResolutionNs;
@@ -37,8 +38,10 @@ void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool tro
   if (troubled) {
     base_ = next_base_ = sighting;
     present_since_ = now;
-    const bool began_in_a_slew = kept < kLastingRate && std::abs(present_.ppm) < std::abs(usual_.ppm);
-    departure_ppm_ = departs && !began_in_a_slew ? apart + doubt : 0;
+    // A time daemon that starts sets a lasting correction, and one that ends a slew steers less.
+    const bool had_settled = kept >= kLastingRate && std::abs(usual_.ppm) > 2 * declared_ppm + doubt;
+    const double least_slew = std::max(std::abs(usual_.ppm), had_settled ? 0 : kMostCorrectionPpm);
+    departure_ppm_ = departs && std::abs(present_.ppm) > least_slew ? apart + doubt : 0;
     return;
   }
   if (rate_between(next_base_, sighting).doubt_ppm < kWellMeasuredPpm)

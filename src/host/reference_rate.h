@@ -2,7 +2,7 @@
 // for. No I/O and no clock.
 //
 // A reference that breaks its limit and takes up another rate may have been corrected for good. Or it is
-// being slewed, and will go back without notice. Nothing tells which, so guests allow for both rates until
+// being slewed, and will go back without notice. Where that is likely, guests allow for both rates until
 // the new one has outlasted the old. See journal/bugs/slew-is-served-and-saved.md.
 #pragma once
 

@@ -104,7 +104,8 @@ class SourceAsker {
 
   // A program that has once been there is missed when it goes. ptp4l comes first.
   TimeSource ask() {
-    if (::access(addresses_.ptp4l.c_str(), F_OK) == 0) program_ = SourceProgram::kPtp4l;
+    if (::access(addresses_.ptp4l.c_str(), addresses_.deputy.empty() ? W_OK : F_OK) == 0)
+      program_ = SourceProgram::kPtp4l;
     // Outside its unit, the daemon tries chronyd's port only on a machine where that has run.
     if (program_ == SourceProgram::kNone && addresses_.deputy.empty() && ::access("/run/chrony", F_OK) != 0)
       return {};

@@ -1,11 +1,12 @@
 """What the daemon makes of the real ptp4l's answers, in the set-ups that plants use."""
 
 import subprocess
+import time
 import sys
 
 import pytest
 from known_bug import known_bug, the_bug
-from rig import wait_for
+from rig import run, wait_for
 from time_daemons import Site
 
 MANAGEMENT_FRAMES = """
@@ -105,3 +106,13 @@ def test_a_daemon_that_is_started_by_hand_sees_that_the_grandmaster_is_lost(site
     site.ptp4l(site.cable()[0], "-s")
     site.daemon(packaged=False)
     site.wait_for("lost")
+
+
+def test_such_a_daemon_blames_no_ptp4l_that_it_may_not_ask(site):
+    site.ptp4l(site.cable()[0], "-s")
+    run(*site.inside, "sh", "-c", "until [ -S /run/ptp4l ]; do sleep 0.1; done; sleep 1; chmod 0 /run/ptp4l")
+    site.inside += ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    site.daemon(packaged=False)
+    wait_for(site.source, 40, "the daemon")
+    time.sleep(1.5)
+    assert site.source()["state"] == "unknown"

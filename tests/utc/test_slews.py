@@ -29,14 +29,14 @@ def test_a_slew_is_neither_saved_as_the_guests_frequency_nor_blamed_on_its_count
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_bound_that_is_given_during_a_slew_allows_for_its_end(plant, monkeypatch, restarts):
-    host, _ = begin_to_slew(plant, monkeypatch, 40)
+    host, _ = begin_to_slew(plant, monkeypatch, 300)
     if restarts:
         plant.kill(plant.daemon)
         host.start()
     time.sleep(2)
     plant.kill(plant.daemon)
     time.sleep(1)
-    assert 40_000 <= plant.in_guest("press", "now")["error_ns"] < 10**7
+    assert 300_000 <= plant.in_guest("press", "now")["error_ns"] < 10**8
 
 
 def test_an_outage_is_held_to_the_limit_that_guests_had_in_it(plant):

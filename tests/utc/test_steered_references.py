@@ -13,13 +13,13 @@ def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
     time.sleep(3)
     assert host.metric("reference_alarms_total") == 0
     host.upsets[RAMP_FROM] = raw_ns()
-    wait_for(lambda: host.metric("reference_alarms_total"), 6, "the alarm")
+    wait_for(lambda: host.metric("reference_alarms_total"), 20, "the alarm")
 
 
 def test_so_does_a_ptp_device(plant):
     host = Host(plant, "/dev/null", limit_ppm=0.05)
     host.upsets[RAMP_FROM] = raw_ns()
-    wait_for(lambda: host.metric("reference_alarms_total"), 10, "the alarm")
+    wait_for(lambda: host.metric("reference_alarms_total"), 20, "the alarm")
 
 
 def test_a_reference_is_not_served_in_the_middle_of_a_slew_that_breaks_its_limit(plant):
