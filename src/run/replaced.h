@@ -1,6 +1,7 @@
 // The C library's calls that this library replaces, and how it passes one on.
 #pragma once
 
+#include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
 #include <semaphore.h>
@@ -29,9 +30,13 @@ constexpr auto kPassedOn = std::to_array<std::string_view>({"__poll_chk",
                                                             "__read_chk",
                                                             "clock_gettime",
                                                             "clock_nanosleep",
+                                                            "dup",
+                                                            "dup2",
+                                                            "dup3",
                                                             "epoll_pwait",
                                                             "epoll_pwait2",
                                                             "epoll_wait",
+                                                            "fcntl64",
                                                             "poll",
                                                             "ppoll",
                                                             "pselect",

@@ -97,6 +97,20 @@ Timer* Timer::find(int file) {
   return found != timers.end() ? found : nullptr;
 }
 
+Timer* Timer::find_to_read(int file) {
+  Timer* const own = find(file);
+  if (own != nullptr || !any_timer || file < 0) return own;
+  auto* const found =
+      std::ranges::find(timers, file, [](const Timer& timer) { return timer.duplicate_.load(); });
+  return found != timers.end() ? found : nullptr;
+}
+
+int Timer::note_duplicate(int file, int duplicate) {
+  if (Timer* const timer = duplicate >= 0 && duplicate != file ? find_to_read(file) : nullptr)
+    timer->duplicate_ = duplicate;
+  return duplicate;
+}
+
 // A place that is unused, or else that of a timer which is gone or stopped. Null if there is none.
 Timer* Timer::find_place(int file) {
   if (!any_timer) ::madvise(holders.data(), sizeof holders, MADV_WIPEONFORK);
@@ -109,6 +123,7 @@ Timer* Timer::find_place(int file) {
     if (timer.is_set_in_kernel(timer.file_)) continue;
     timer.period_ = timer.rings_at_ = 0;
     timer.file_ = file;
+    timer.duplicate_ = -1;
     return &timer;
   }
   return nullptr;
@@ -117,7 +132,8 @@ Timer* Timer::find_place(int file) {
 // A descriptor can be closed in too many ways to watch them all.
 bool Timer::is_set_in_kernel(int file) const {
   itimerspec setting{};
-  return file_ == file && period_ != 0 && COTIME_NEXT(timerfd_gettime)(file, &setting) == 0 &&
+  return (file_ == file || duplicate_ == file) && period_ != 0 &&
+         COTIME_NEXT(timerfd_gettime)(file, &setting) == 0 &&
          plain_time(&setting.it_interval) == period_.load();
 }
 
@@ -185,6 +201,7 @@ bool Timer::is_shared() const { return set_before_ != forks_either_way(); }
 void Timer::forget(int file) {
   const Lock lock(*this);
   itimerspec none{};
+  if (file_ == file || duplicate_ == file) duplicate_ = -1;
   if (file_ != file) return;
   replace(INT64_MAX, 0, none);
   loop_ = {};

@@ -19,6 +19,12 @@ class Timer {
   // Null if no periodic timer has been set under this number.
   [[nodiscard]] static Timer* find(int file);
 
+  // Likewise, or if the number was that of its last duplicate. It may have been closed since.
+  [[nodiscard]] static Timer* find_to_read(int file);
+
+  // Returns `duplicate`.
+  static int note_duplicate(int file, int duplicate);
+
   // As timerfd_settime(), timerfd_gettime() and read() do.
   [[nodiscard]] static int set(int file, int flags, itimerspec setting, itimerspec* old);
   [[nodiscard]] int get(int file, itimerspec* setting);
@@ -69,12 +75,13 @@ class Timer {
   [[nodiscard]] Answer wait_for(int file, const Due& due, Aim aim);
 
   std::atomic<int> file_ = -1;
+  std::atomic<int> duplicate_ = -1;
   std::atomic<std::uint64_t> settings_ = 0;  // How often the program has set it.
   std::atomic<std::int64_t> period_ = 0;     // 0 unless the present setting is moved.
   std::atomic<std::int64_t> rings_at_ = 0;   // On the kernel's clock. 0 while the program's setting stands.
   std::atomic<std::int64_t> renewal_ = 0;    // On that clock too, or 0 for none.
 
-  // These are under the lock, as is every change of those above but the first.
+  // These are under the lock, as is every change of those above but the first two.
   std::int64_t next_ = 0;  // The first expiry that has not been read, on the program's clock.
   Bell bell_{};            // When the kernel has really put it.
   std::int64_t suspended_ = 0;

@@ -1,4 +1,6 @@
 // The program's calls on timers.
+#include <cstdarg>
+
 #include "run/replaced.h"
 #include "run/timer.h"
 #include "run/timer_clock.h"
@@ -9,7 +11,7 @@ namespace cotime::run {
 
 COTIME_REPLACES int timerfd_create(int clock, int flags) noexcept {
   const int file = COTIME_NEXT(timerfd_create)(clock, flags);
-  if (Timer* const earlier = Timer::find(file)) earlier->forget(file);
+  if (Timer* const earlier = Timer::find_to_read(file)) earlier->forget(file);
   return file;
 }
 
@@ -35,14 +37,35 @@ COTIME_REPLACES int timer_settime(timer_t timer, int flags, const itimerspec* se
       [&](itimerspec* value) { return ::timer_gettime(timer, value); });
 }
 
+COTIME_REPLACES int dup(int file) noexcept { return Timer::note_duplicate(file, COTIME_NEXT(dup)(file)); }
+
+COTIME_REPLACES int dup2(int file, int number) noexcept {
+  return Timer::note_duplicate(file, COTIME_NEXT(dup2)(file, number));
+}
+
+COTIME_REPLACES int dup3(int file, int number, int flags) noexcept {
+  return Timer::note_duplicate(file, COTIME_NEXT(dup3)(file, number, flags));
+}
+
+COTIME_REPLACES int fcntl64(int file, int command, ...) {
+  std::va_list rest;
+  va_start(rest, command);
+  const long argument = va_arg(rest, long);
+  va_end(rest);
+  const int result = COTIME_NEXT(fcntl64)(file, command, argument);
+  return command == F_DUPFD || command == F_DUPFD_CLOEXEC ? Timer::note_duplicate(file, result) : result;
+}
+
+COTIME_REPLACES int fcntl(int file, int command, ...) __attribute__((alias("fcntl64")));
+
 COTIME_REPLACES ssize_t read(int file, void* buffer, size_t size) {
-  Timer* const timer = Timer::find(file);
+  Timer* const timer = Timer::find_to_read(file);
   return timer != nullptr ? timer->read(file, buffer, size) : COTIME_NEXT(read)(file, buffer, size);
 }
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier)
 COTIME_REPLACES ssize_t __read_chk(int file, void* buffer, size_t size, size_t room) {
-  Timer* const timer = size <= room ? Timer::find(file) : nullptr;
+  Timer* const timer = size <= room ? Timer::find_to_read(file) : nullptr;
   return timer != nullptr ? timer->read(file, buffer, size)
                           : COTIME_NEXT(__read_chk)(file, buffer, size, room);
 }

@@ -38,7 +38,8 @@ def test_loops_that_sleep(press, case):
 @pytest.mark.parametrize("case", ["set_again_and_again", "read_by_many_threads", "read_by_two_processes",
                                   "forked_within_a_read", "handler_within_a_read", "stopped_within_a_read",
                                   "put_off_within_a_read", "put_off_through_a_duplicate", "little_to_spare",
-                                  "slow", "tight", "overruns_once", "drained", "pulses"])
+                                  "slow", "tight", "overruns_once", "drained", "pulses",
+                                  "read_through_a_duplicate"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
 

@@ -36,9 +36,13 @@ def test_each_loop_finds_itself_punctual(press):
 
 @known_bug("run-tight-loop-wakes-late")
 def test_a_loop_with_little_to_spare_is_on_time(press):
-    controller = Controller(press, ["--period", "1ms", "--tolerance", "1us"], ["sleep:125000"])
-    controller.next_ticks(2000, 1, 125_000)
-    [loop] = controller.finish()["loops"]
+    def report(period):
+        controller = Controller(press, ["--period", "1ms", "--tolerance", "1us"], [f"sleep:{period}"])
+        controller.next_ticks(2000, 1, period)
+        return controller.finish()["loops"][0]
+
+    assert report(MS)["on_time"] > 0
+    loop = report(125_000)
     with the_bug():
         assert loop["on_time"] > loop["late"]
 
@@ -53,8 +57,8 @@ def test_a_deadline_that_bypasses_the_c_library_is_kept(press):
 
 
 @known_bug("run-timer-is-early-through-a-duplicate")
-def test_a_timer_that_is_read_through_a_duplicate_is_not_early(press):
-    command = under_run(press, "--period=1ms", PREFIX / "tests/timer_cases", "read_through_a_duplicate")
+def test_a_timer_that_is_read_by_another_call_is_not_early(press):
+    command = under_run(press, "--period=1ms", PREFIX / "tests/timer_cases", "read_by_readv")
     for _ in range(5):  # A stall in the last plain read leaves the bell on the tick.
         result = subprocess.run(command, capture_output=True, text=True, timeout=60)
         with the_bug():

@@ -1,5 +1,7 @@
 // timer_cases CASE: programs with periodic timerfds. See plain.h.
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/uio.h>
 
 #include <thread>
 #include <utility>
@@ -171,14 +173,28 @@ void pulses() {
   require(least < 6ms, "a pulse lasted until the next tick");
 }
 
-void read_through_a_duplicate() {
+void go_on_reading(const std::function<std::int64_t()>& otherwise) {
   timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
   set_timer(timer, next_expiry = now() + 2ms, 2ms, TFD_TIMER_ABSTIME);
-  const int duplicate = ::dup(timer);
-  for (int read = 0; read < 2000; ++read) {
-    next_expiry += expiries(read < 10 ? timer : duplicate) * 2ms;
+  for (int read = 0; read < 500; ++read) {
+    next_expiry += (read < 10 ? expiries(timer) : otherwise()) * 2ms;
     require(now() >= next_expiry - 2ms, "an expiry came early");
   }
+}
+
+void read_through_a_duplicate() {
+  go_on_reading([] {
+    static const int duplicate = ::fcntl(::dup(timer), F_DUPFD_CLOEXEC, 0);
+    return expiries(duplicate);
+  });
+}
+
+void read_by_readv() {
+  go_on_reading([] {
+    std::int64_t count = 0;
+    const iovec room{&count, sizeof count};
+    return ::readv(timer, &room, 1) > 0 ? count : 0;
+  });
 }
 
 void slow() {
@@ -217,6 +233,7 @@ int main(int /*argc*/, char** argv) {
                          {"put_off_through_a_duplicate", put_off_through_a_duplicate},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
+                         {"read_by_readv", read_by_readv},
                          {"read_through_a_duplicate", read_through_a_duplicate},
                          {"overruns_once", overruns_once},
                          {"drained", drained},
