@@ -14,7 +14,7 @@ A blocking read spends all but its last 300 µs in the kernel. So `SA_RESTART`, 
 We weighed waiting in `cotime_wait_until` instead, as a sleep does. That cannot tell whether a handler had `SA_RESTART`, and would have to poll for new settings.
 
 A slow timer used to ring early by 500 ppm of its period. The command now measures the drift, and the bell allows for just that. A blocking read also looks again half-way.
-The cost falls on a slow timer that is polled: if the drift changes by 300 µs within a period, it gets one `EAGAIN` after `poll`, or a late tick.
+So does [a thread that polls it](bugs/run-polled-timer-is-ready-too-soon.md).
 
 ## Why there is still a lock
 

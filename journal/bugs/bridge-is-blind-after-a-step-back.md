@@ -1,11 +1,12 @@
-# After a step back, a bridge gives no bound for the length of the step
+# After a step back, a bridge gave no bound for the length of the step
 
 **Found by** the tester of the clients.
 
-**How it shows.** A program starts at boot, and chronyd then sets the clock back by an hour. Its bridge gives no bound for that hour, though the clock never showed most of those times before. A new bridge does.
+**How it showed.** A program started at boot, and chronyd then set the clock back by an hour. Its bridge gave no bound for that hour, though the clock had never shown most of those times.
 
-**Cause.** Between two calls the clock may have been set several times, and have shown any earlier time. So the doubt has no lower end.
+**Cause.** The doubt had no lower end.
 
-**Why it is open.** Two cures were weighed, and not built: a lower end at the guest's boot, and an end after 1,024 pairs. Each would give a false bound to a stamp that has none today, as in [the case of a step forward](bridge-cannot-see-between-steps.md). A missing bound is the lesser harm.
+**Fix.** It ends at what the clock would have shown at the guest's boot. The bridge's first pair would be too high, since a packet may have been stamped before that.
+Our first form kept one span, so a second, small step brought the whole hour back. There are now two. Times that really come twice still have no bound, and [two steps between two calls](bridge-cannot-see-between-steps.md) stay unseen.
 
-**Test.** `Bridged.TimesFromBeforeItsFirstPairHaveABoundAfterAStepBack` in tests/clock/bridge_test.cpp, expected to fail.
+**Test.** `Bridged.TimesFromBeforeTheBootHaveABoundAfterAStepBack`.

@@ -8,5 +8,6 @@
 
 **Fix.** `auto` asks ptp4l wherever its socket is there. `cotime qualify` and the simulator pass `off`. Some forty places in the tests start a daemon, so CTest and rig.py set `COTIME_TIME_SOURCE=off` for them all.
 Outside its unit the daemon sends to chronyd's port only if `/run/chrony` exists, so a machine with neither program gets no message.
+It also leaves alone a ptp4l that it may not ask. At first it called that `unreachable`, and so a plain user's daemon called a sound clock unsynchronized.
 
 **Test.** `test_a_daemon_that_is_started_by_hand_sees_that_the_grandmaster_is_lost` in tests/utc/test_ptp4l.py.

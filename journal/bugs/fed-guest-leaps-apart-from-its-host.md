@@ -14,6 +14,10 @@
 | No `leapsectz` | Likewise, so `CLOCK_TAI` would be 37 s off every day |
 | The feed withdraws the leap for a moment after a step | `leapsectz` keeps the flag up |
 | It announces the opposite leap for a moment | An agent that dies then leaves the clock to leap the wrong way |
-| No `leapsectz`, the feed withdraws the leap, and a helper with `CAP_SYS_TIME` sets the TAI offset | It should cure both, and is what to try next |
+
+**The attempt.** experiments/fed_leap drops `leapsectz`, and withholds the leap for 1.5 s after each step. In a VM, both tests then pass. But the kernel's TAI offset was never set, so `CLOCK_TAI` would be 37 s off on every day to save 7 s on one. It was not adopted.
+Setting the offset once, as the unit starts, would leave it 1 s off for good in a guest that is paused over a leap.
+
+**Left to try.** That patch, with a lasting service that has `CAP_SYS_TIME` and copies the host's offset. No part of cotime may set a guest's clock today.
 
 **Test.** Both of tests/utc/test_leap_in_vm.py, expected to fail.

@@ -18,7 +18,14 @@ The kernel's default throttle stops a thread that uses over 95%, for 50 ms of ea
 **Cause.** A wait that is shorter than one and a half usual wake-ups plus 15 µs sleeps only for its three tries in 50 ms, which is about 0.1% of the time.
 Those tries ask for 10 to 13 µs. In a VM so short a timer can expire before the thread has left the CPU: of 100 calls of `ppoll`, none blocked at 10 µs, 13 at 13 µs, and all at 19 µs. The kernel then does not count it as a sleep, but `WakeUps` does.
 
-**Open in part.** No sleep is now shorter than 20 µs, which cures the kills. The throttle remains: to be off the CPU for 5% of the time in sleeps of 20 µs plus a wake-up of 25, an 8 kHz loop must sleep in one period of seven.
-With 50 µs to spare, about half of those ticks would be late, also on machines that have no throttle. The library cannot see whether there is one, since a confined thread may not open /proc. So it keeps the ticks on time, and the manual gives the true figure.
+**Fix.** No sleep is shorter than 20 µs, which cured the kills. The throttle stayed at first, since a sleep may make its tick late. But it stops every real-time thread of the core for 50 ms, which is the greater harm.
+So each sleep earns seven times its length, and a wait of 45 µs or more sleeps whenever the thread is in debt. Twelve times left it at 96%, since half of so short a sleep counts as running.
 
-**Test.** `WakeUps.ALoopWith50UsToSpareSleepsEnoughForTheThrottle`, in tests/clock/wait_test.cpp, is expected to fail. `AShortWaitTriesThreeSleepsThatAreLongEnoughToBlock` shows the fix.
+| 8 kHz, in two runs | CPU before | after | ticks over 10 µs late before | after |
+|---|---|---|---|---|
+| 50 µs to spare | 100% | 94% | 1 to 3% | 4 to 10% |
+| 60 µs | 97 to 98% | 94% | 5 to 6% | 7% |
+
+**Cost.** Those late ticks, also on machines that have no throttle. A confined thread cannot find out whether there is one.
+
+**Test.** `WakeUps.ALoopWith50UsToSpareSleepsEnoughForTheThrottle` and `AShortWaitTriesThreeSleepsThatAreLongEnoughToBlock`.

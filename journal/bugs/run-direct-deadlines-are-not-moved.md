@@ -6,7 +6,9 @@
 
 **Cause.** The program works it out on its moved clock, and the kernel takes it on its own.
 
-**Open.** Not tried. liburing's calls could be replaced where it is a shared library. A ring that the kernel polls, or a bare instruction, passes through nothing that a preloaded library can replace.
+**Why no fix is possible.** No code of ours runs between the program and the kernel, so only the two clocks' being equal could help.
+The kernel's cannot follow ours: a time namespace's offset is fixed once a process is in it, and it has no rate. Ours cannot stay the kernel's: the loop's ticks would drift from its deadlines without end, until it skipped or doubled one.
+Trapping the calls by seccomp would end setuid children, and a ring that the kernel polls makes none. Replacing liburing's calls would help only programs that link it dynamically.
 The test uses the instruction, since a kernel may have `io_uring` turned off.
 
 **Test.** `test_other_waits_keep_their_contract[direct]`, in tests/run/test_open_bugs.py, is expected to fail.

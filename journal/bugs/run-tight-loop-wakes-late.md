@@ -6,6 +6,8 @@
 
 **Cause.** It sleeps and does not spin, [so that the threads below it run](run-fast-thread-starves-others.md).
 
-**Open.** To be exact, it must wake before its tick by its worst wake-up, which is most of such a period. It could spin where no other thread wants its core, but we have not tried to detect that.
+**Why it stays.** To be exact, it must wake before its tick by its worst wake-up, and spin. In a VM that is most of such a period.
+0.6.0 did so, and is the attempt: below a base thread of 50 µs, LinuxCNC's servo thread got 0 to 5 of its 3,000 ticks.
+Spinning only on a core that nobody else wants would need that knowledge, and a real-time thread can get it only by giving the core up: a task below it waits unseen.
 
 **Test.** `test_a_loop_with_little_to_spare_is_on_time`, in tests/run/test_open_bugs.py, is expected to fail.

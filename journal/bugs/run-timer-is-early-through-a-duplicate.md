@@ -2,6 +2,13 @@
 
 **Found by** the second tester of the clients.
 
-**How it shows.** A timer is read a few times, and then through another descriptor. Its expiries come up to 300 µs early.
+**How it shows.** A timer is read a few times by `read`, and from then on in another way. Its expiries then come up to 300 µs early.
 
-**Test.** `test_a_timer_that_is_read_through_a_duplicate_is_not_early` is expected to fail.
+**Cause.** The first reads have made the kernel's timer [an early bell](../replaced-calls.md).
+
+**What is fixed.** The library follows a timer's last duplicate, from `dup` or `fcntl`, which is the case that was found.
+
+**What is open.** `readv`, `io_uring`, an older duplicate, and a process that is sent the descriptor. Each call could be replaced but the last and `io_uring`, where no code of ours runs.
+A bell that rang only once would leave such a reader blocked for good, which is worse. A timer that is never given to `read` is never early.
+
+**Test.** `test_timers[read_through_a_duplicate]`. `test_a_timer_that_is_read_by_another_call_is_not_early` is expected to fail.

@@ -21,13 +21,13 @@ It leaves out the age of the daemon's look, which adds up to 10 ms times the sle
 
 | feed, and `poll` | 2 ppm | 20 ppm | 500 ppm |
 |---|---|---|---|
-| 10 Hz, -3, as shipped | 0.39, 0.50, 0.42 | 7.5, 11.4, 11.3 | 386, 318, 318 |
+| 10 Hz, -3, as in 0.6.0 | 0.39, 0.50, 0.42 | 7.5, 11.4, 11.3 | 386, 318, 318 |
 | 40 Hz, -5 | 0.32, 0.29, 0.28 | 0.86, 0.93, 1.12 | 92, 92, 95 |
 | 160 Hz, -7 | 0.12, 0.09, 0.10 | 0.41, 0.45, 0.61 | 19, 20, 21 |
 
 We had guessed that ten times the rate would be needed for 10 ppm. Four times nearly holds 20 ppm, probably because the bend then stays under `maxjitter`, and chronyd does not wait.
 But the shipped feed already takes an agent from 0.17 to 0.20% of a core to 0.40 to 0.48%, in three spans of 5 s on a busy VM. At 40 Hz the feed would cost about 1% in every guest, before chronyd's own share, and still not 1 µs at 20 ppm.
-A host that needs 1 µs in UTC must keep a steering limit of about 1 ppm anyway, and the shipped rate holds that. So it stays.
+A host that needs 1 µs in UTC must keep a steering limit of about 1 ppm anyway, and the shipped rate holds that. So at first it stayed.
 
 **The whole chain at 80 Hz.** We then built it (experiments/feed_rate/80hz.patch), with the real daemon, agent and chronyd on stand-ins for the two kernels' clocks. Each slew lasted 2 s, in three alternating runs.
 
@@ -37,6 +37,9 @@ A host that needs 1 µs in UTC must keep a steering limit of about 1 ppm anyway,
 | 80 Hz | 1.9, 2.1, 1.9 | 45, 45, 45 | 3.3, 3.2, 3.3 |
 
 That is still over 1 µs at 20 ppm, and 24 guests would take most of a core. It was not adopted.
+
+**40 Hz was adopted,** since a narrower error outranks the CPU. On the whole chain, the case that found this gave 0.8 µs at 20 ppm and 87 µs at 500 ppm, for about 0.2 s at each end.
+In an emulated VM the steady error stayed under 140 ns in three runs. A configuration with the old `poll` still works, and lags as before. The test now slews by 100 ppm.
 
 **A limit.** It is among the assumptions in docs/reference/promises.md. A program that needs a bound uses libcotime's UTC, whose bound covers a change of rate.
 
