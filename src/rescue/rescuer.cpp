@@ -20,8 +20,8 @@ namespace {
 
 using Steady = std::chrono::steady_clock;
 
-// A rescue lasts this long, and as long again passes before the next, unless the slack is shorter. It has
-// room for the late round, which the daemon may have given up on, and for the one that this books. The
+// A rescue lasts this long, and as long again passes after one that failed, unless the slack is shorter. It
+// has room for the late round, which the daemon may have given up on, and for the one that this books. The
 // threads sleep through most of it.
 constexpr Nanos kTurn = std::chrono::milliseconds{40};
 
@@ -134,7 +134,8 @@ void Rescuer::listen_for(int calls) const {
 void Rescuer::run() {
   ::prctl(PR_SET_NAME, "cotime-rescuer");
   // A thread that got nowhere in its turn may be waiting for a lock that another starved thread holds.
-  for (bool stuck = false; rest(std::min(kTurn, pulses_.timing.slack()), next_look());) {
+  for (bool stuck = false;
+       rest(starving_ ? Nanos{} : std::min(kTurn, pulses_.timing.slack()), next_look());) {
     stuck = rescue(stuck);
     std::ranges::transform(pulses_.both(), cpu_times_.begin(),
                            [](const Pulse* pulse) { return cpu_time_of(*pulse); });
@@ -144,26 +145,36 @@ void Rescuer::run() {
 // Returns whether a thread was lent a priority, and is still overdue.
 bool Rescuer::rescue(bool with_all_threads) {
   const Pulse::Time began = Steady::now();
-  bool lent = false;
+  const Nanos wait = starving_ ? kLeastSlack : std::min(kWaitForAGap, pulses_.timing.slack());
+  int turns = 0;
   // The least priority gets the first place in a controller's next gap, and holds nobody up. The other is one
   // below this thread's, so that even a thread that spins for ever loses it again.
-  for (const auto& [priority, time] :
-       {std::pair{1, kWaitForAGap}, std::pair{std::max(priority_ - 1, 1), kTurn}}) {
+  for (const auto& [priority, time] : {std::pair{1, wait}, std::pair{std::max(priority_ - 1, 1), kTurn}}) {
     const auto threads = starved(began);
     if (threads.empty()) break;
-    if (lent && command_) command_->starved = true;
-    lent = true;
+    const bool lifts = ++turns == 2;
+    if (lifts && command_) command_->starved = true;
     Loans loans(priority);
     for (const pid_t thread : threads) {
       loans.lend(thread);
       ::tgkill(::getpid(), thread, kWakeSignal);
     }
+    if (lifts) loans.lend(pulses_.timing.thread());  // It may fall due meanwhile.
     if (with_all_threads) loans.lend_to_all(threads_.get());
     if (!rest(time)) return false;
+    if (lifts) give_slice();
   }
-  return lent && std::ranges::any_of(pulses_.both(), [this, began](const Pulse* pulse) {
-           return rescue_time(*pulse) <= began;
-         });
+  const bool stuck = turns > 0 && std::ranges::any_of(pulses_.both(), [this, began](const Pulse* pulse) {
+                       return rescue_time(*pulse) <= began;
+                     });
+  starving_ = turns == 2 && !stuck;
+  return stuck;
+}
+
+void Rescuer::give_slice() const {
+  Loans loans(std::max(priority_ - 1, 1));
+  loans.lend_to_all(threads_.get(), pulses_.timing.thread());  // A round in slices would be of no use.
+  platform::sleep_for(kSlice);
 }
 
 Rescuer::Threads Rescuer::starved(Pulse::Time now) const {
@@ -179,7 +190,9 @@ Rescuer::Threads Rescuer::starved(Pulse::Time now) const {
 // A command may be waiting for a round.
 Pulse::Time Rescuer::rescue_time(const Pulse& pulse) const {
   const Pulse::Time due = pulse.due();
-  return due == Pulse::Time::max() ? due : due + std::min(command_ ? kTurn : kUnbounded, pulse.slack());
+  return due == Pulse::Time::max() || starving_
+             ? due
+             : due + std::min(command_ ? kTurn : kUnbounded, pulse.slack());
 }
 
 // A thread that has not begun may do so at any moment.
@@ -205,11 +218,7 @@ void Rescuer::attend_to_command(Pulse::Time now) {
   }
   if (now > std::min(command_->progressed + kLongestPause, command_->began + kLongestCommand))
     return command_.reset();
-  if (command_->starved) {
-    Loans loans(std::max(priority_ - 1, 1));
-    loans.lend_to_all(threads_.get(), pulses_.timing.thread());  // A round in slices would be of no use.
-    platform::sleep_for(kSlice);
-  }
+  if (command_->starved) give_slice();
   command_->due = Steady::now() + (command_->starved ? kBetweenSlices : kTurn);
 }
 

@@ -2,8 +2,9 @@
 //
 // The agent's threads run at normal priority, so they never preempt a controller that leaves them any time.
 // This one thread is real-time. It sleeps until another is overdue and gets next to no CPU time, and then
-// lends that one real-time priority for a short turn. journal/real-time-agent.md compares this with an agent
-// that is always real-time.
+// lends that one real-time priority for a short turn. Turns then follow one another until the controller
+// leaves a gap, since only a round can show a failure of the counter. journal/real-time-agent.md compares
+// this with an agent that is always real-time.
 #pragma once
 
 #include <algorithm>
@@ -20,6 +21,9 @@ namespace cotime::rescue {
 // A controller of 100 Hz or more that sleeps at all has done so by then.
 constexpr Nanos kWaitForAGap = std::chrono::milliseconds{10};
 
+// A thread whose core is free has finished a round by then.
+constexpr Nanos kLeastSlack = std::chrono::milliseconds{1};
+
 // How late a round may come. Most of the holdover margin is kept for the daemon's outages. And however long
 // the margin is, SYNCED is due 3 s after a pause, which the agent cannot see until it runs.
 //
@@ -28,7 +32,7 @@ constexpr Nanos kWaitForAGap = std::chrono::milliseconds{10};
 [[nodiscard]] constexpr Nanos slack_within(Nanos holdover_margin, Nanos sleep) {
   const Nanos slack =
       holdover_margin > Nanos::zero() ? holdover_margin / 8 : std::max(4 * sleep, Pulse::kUsualSlack);
-  return std::clamp<Nanos>(slack, kWaitForAGap, std::chrono::seconds{1});
+  return std::clamp<Nanos>(slack, kLeastSlack, std::chrono::seconds{1});
 }
 
 class Rescuer {
@@ -63,6 +67,7 @@ class Rescuer {
   [[nodiscard]] Threads starved(Pulse::Time now) const;
   [[nodiscard]] Pulse::Time rescue_time(const Pulse& pulse) const;
   [[nodiscard]] Pulse::Time next_look() const;
+  void give_slice() const;  // To all but the timing thread.
   void attend_to_command(Pulse::Time now);
   [[nodiscard]] bool rest(Nanos time, Pulse::Time idle_until = {});
 
@@ -70,6 +75,7 @@ class Rescuer {
   int wanted_;
   int priority_;
   std::array<Nanos, 2> cpu_times_{};  // Of the two threads, at the last look.
+  bool starving_ = false;             // The last look found no gap in a controller's work.
   platform::Descriptor threads_;      // The folder that lists them.
   platform::Descriptor calls_;        // Readable while one waits.
   std::optional<Command> command_;

@@ -4,8 +4,10 @@
 #include <sched.h>
 
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "platform/scheduling.h"
 
@@ -55,6 +57,38 @@ class Rescue : public testing::Test {
 
   void await_controller() const {
     while (!controlling) std::this_thread::sleep_for(1ms);
+  }
+
+  // A timing thread, which tells of the gap before each of its rounds. Start it before the rescuer.
+  [[nodiscard]] std::jthread make_rounds(Nanos margin, const std::function<void(Nanos)>& on_round) {
+    std::construct_at(&pulses);
+    pulses.main.beat(1h);
+    std::jthread timing([this, margin, on_round](const std::stop_token& stop) {
+      platform::prepare_timing_thread(core);
+      for (auto last = Steady::now(); !stop.stop_requested();) {
+        pulses.timing.beat(1ms, slack_within(margin, 1ms));
+        platform::sleep_for(1ms);
+        const auto now = Steady::now();
+        on_round(now - std::exchange(last, now));
+      }
+    });
+    while (pulses.timing.due() == Pulse::Time::max()) std::this_thread::sleep_for(1ms);
+    return timing;
+  }
+
+  // Unbounded for a round that never came.
+  [[nodiscard]] std::vector<Nanos> gaps_before_lifted_rounds(Nanos margin, std::size_t rounds) {
+    std::vector<Nanos> gaps(rounds, kUnbounded);
+    std::atomic<bool> done = false;
+    std::size_t seen = 0;
+    std::jthread timing = make_rounds(margin, [&](Nanos gap) {
+      if (!done && platform::own_priority() > kControllers) gaps[seen++] = gap;
+      done = seen == rounds;
+    });
+    const Rescuer rescuer(pulses, 99);
+    static_cast<void>(control_until(done));
+    timing = {};
+    return gaps;
   }
 
   int core = platform::inherited_cores().back();
@@ -128,21 +162,45 @@ TEST_F(Rescue, DoesNotLiftAThreadOverControllersIfItGetsItsCoreWithoutThat) {
 
 // The quickest of many rescues, since a stall of the machine can delay any one.
 TEST_F(Rescue, ComesSoonerForAShortMargin) {
-  constexpr Nanos kMargin = 40ms;
-  Rescuer rescuer(pulses, 99);
-  std::atomic<bool> in_time = false;
-  const std::jthread timing([&](const std::stop_token& stop) {
-    platform::prepare_timing_thread(core);
-    for (auto last = Steady::now(); !stop.stop_requested();) {
-      pulses.timing.beat(1ms, slack_within(kMargin, 1ms));
-      platform::sleep_for(1ms);
-      const auto now = Steady::now();
-      const Nanos gap = now - std::exchange(last, now);
-      if (gap > 2 * kWaitForAGap && gap < kMargin && platform::own_priority() > kControllers) in_time = true;
-    }
+  for (const Nanos margin : {40ms, 20ms}) {
+    Nanos quickest = kUnbounded;
+    for (int trial = 0; trial < 20 && quickest >= margin; ++trial)
+      quickest = std::min(quickest, gaps_before_lifted_rounds(margin, 1).at(0));
+    EXPECT_LT(quickest, margin);
+  }
+}
+
+TEST_F(Rescue, KeepsRoundsOnTimeOnceItHasFoundAControllerThatNeverYields) {
+  std::vector<Nanos> gaps = gaps_before_lifted_rounds(400ms, 100);
+  const auto late = [](Nanos gap) { return gap > 40ms; };
+  for (int trial = 0; trial < 10 && std::ranges::count_if(gaps, late) > 1; ++trial)
+    gaps = gaps_before_lifted_rounds(400ms, 100);
+  EXPECT_LE(std::ranges::count_if(gaps, late), 1);
+}
+
+TEST_F(Rescue, EndsWhenTheControllerYieldsAgain) {
+  std::atomic<bool> lifted = false;
+  std::atomic<int> calm_rounds = 0;
+  const std::jthread timing = make_rounds(400ms, [&](Nanos) {
+    calm_rounds = platform::own_priority() > kControllers ? 0 : calm_rounds + 1;
+    if (calm_rounds == 0) lifted = true;
   });
-  while (pulses.timing.thread() == 0) std::this_thread::sleep_for(1ms);
-  EXPECT_TRUE(control_until(in_time));
+  const Rescuer rescuer(pulses, 99);
+  ASSERT_TRUE(control_until(lifted));
+  for (const auto end = Steady::now() + 10s; calm_rounds < 100; std::this_thread::sleep_for(1ms))
+    ASSERT_LT(Steady::now(), end);
+}
+
+// Such are those that save the calibration, keep the log, and answer at everybody's socket.
+TEST_F(Rescue, GivesTurnsToThreadsThatHaveNoPulse) {
+  const std::jthread timing = make_rounds(400ms, [](Nanos) {});
+  const Rescuer rescuer(pulses, 99);
+  std::atomic<bool> lifted = false;
+  const std::jthread other([&](const std::stop_token& stop) {
+    platform::prepare_timing_thread(core);
+    while (!lifted && !stop.stop_requested()) lifted = platform::own_priority() > kControllers;
+  });
+  EXPECT_TRUE(control_until(lifted));
 }
 
 TEST_F(Rescue, LeavesAThreadAloneWhileItHasSlack) {
