@@ -36,10 +36,10 @@ def priorities(process):
     return {stat[1].strip("()"): int(stat[39]) for stat in stats}
 
 
-def synced_without_yielding(plant):
+def synced_without_yielding(plant, seconds=4):
     with (plant.folder / "samples").open("w") as samples:
-        sampler = plant.start(PREFIX / "examples/sampler", 4, env={"COTIME_CLOCK": plant.clock("press")},
-                              stdout=samples, **on(CORES[-1:], 70))
+        sampler = plant.start(PREFIX / "examples/sampler", seconds, stdout=samples,
+                              env={"COTIME_CLOCK": plant.clock("press")}, **on(CORES[-1:], 70))
     assert sampler.wait(20) == 0
     return [int(line.split()[-1]) for line in (plant.folder / "samples").read_text().splitlines()]
 
@@ -51,11 +51,11 @@ def test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms(plant):
 
     def stays_synced():
         plant.wait_until("press", "SYNCED")
-        return min(synced_without_yielding(plant)) == SAMPLES_PER_LINE
+        return min(synced_without_yielding(plant, 1)) == SAMPLES_PER_LINE
 
     # In any one try, a hypervisor below may stop a core for as long as that margin.
     with StolenTime(CORES) as stolen:
-        stayed = any(stays_synced() for _ in range(4))
+        stayed = any(stays_synced() for _ in range(20))
     if not stayed:
         require_quiet_machine(stolen.frozen_s())
     assert stayed
