@@ -25,7 +25,7 @@ typedef struct {
   int64_t time_ns;      /* On the host's reference timescale; 0 while UNSYNCED. */
   int64_t error_ns;     /* |time_ns - reference| is at most this; may be COTIME_UNBOUNDED. */
   int32_t status;       /* UNSYNCED only until the guest's first sync after it boots. */
-  uint32_t disruptions; /* Rises when the guest's counter froze or jumped, or the clock's files were lost. */
+  uint32_t disruptions; /* Rises when the counter froze or jumped, the reference failed or a file was lost. */
   uint64_t epoch;       /* Names one run of the clock; times compare only within one. */
 } cotime_reading;
 
@@ -40,7 +40,7 @@ void cotime_close(cotime_clock* clock);
 /* What a negative result of any of these calls means, in a few words. */
 const char* cotime_strerror(int result);
 
-/* Never earlier than this thread's last reading, or for a member than one that any member of this guest took
+/* Never earlier than this handle's last reading, or for a member than one that any member of this guest took
  * before, in the same epoch. SYNCED readings are in order whoever takes them. */
 cotime_reading cotime_now(cotime_clock* clock);
 
@@ -200,8 +200,8 @@ void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t coun
 
 /* Between the clock and one of the guest kernel's: CLOCK_REALTIME, _TAI, _MONOTONIC, _MONOTONIC_RAW or
  * _BOOTTIME. limit_ppm is the caller's word on how far that clock's rate is from the reference's; 0 means the
- * kernel's own limit. -EINVAL for any other clock, or unless 0 <= limit_ppm < 1000000. A bridge is for one
- * thread at a time, and is closed before its clock. */
+ * kernel's own limit: 500 ppm for _MONOTONIC_RAW, and 22.6% for the others. -EINVAL for any other clock, or
+ * unless 0 <= limit_ppm < 1000000. A bridge is for one thread at a time, and is closed before its clock. */
 typedef struct cotime_bridge cotime_bridge;
 int cotime_bridge_open(cotime_clock* clock, int kernel_clock, double limit_ppm, cotime_bridge** bridge);
 void cotime_bridge_close(cotime_bridge* bridge);
