@@ -67,4 +67,5 @@ Below the 50 µs thread, the servo thread slept to 0 to 5 of its 3,000 ticks in 
 
 - A second loop finds itself late by up to a period. After a move it may have one long period.
 - A loop that has used up the budget is late in the same way. So is one that [begins again beside others](bugs/run-trains-make-a-servo-fire-twice.md).
+- One-shot timers and timed waits that count from a follower's deadline do not get its delay.
 - Every process of a run now writes the same cache line when it reads the clock. We did not measure that.

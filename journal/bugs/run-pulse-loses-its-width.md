@@ -1,12 +1,12 @@
-# Under `cotime run`, a pulse that ends by another kind of wait lost its width
+# Under `cotime run`, a timerfd loop's pulse lasted a whole period
 
-**Found by** the tester of the rebuilt `cotime run`, and the second tester of the clients.
+**Found by** the second tester of the clients.
 
-**How it showed.** A timerfd loop slept until 3 ms after each expiry, and the pulse lasted its whole period of 10 ms. A follower that ended its pulse by a semaphore or a one-shot timer got none at all.
+**How it showed.** A thread slept until 3 ms after each expiry of a 10 ms timer, and woke at the next tick.
 
-**Cause.** The sleep was locked as a loop of its own, and put off to the next tick. The other waits lacked the delay of the tick that they count from.
+**Cause.** Those sleeps were locked as a loop of their own.
 
-**Fix.** A thread remembers its last tick or expiry. A deadline within that period gets the same delay, unless it seems to count from a reading of the clock.
-Only sleeps get a timer's delay, since an event loop's other time-outs have nothing to do with one of its timers.
+**Fix.** A thread with no running loop remembers the last expiry that it waited for. A sleep within that period gets the expiry's delay, and no tick.
+At first that held only for a thread that had never had a loop, and one sleep to a past time made all later ones late. The next tester found both.
 
-**Test.** `test_timers[pulses]`, and `pulses semaphore` and `pulses timer` of `test_loops_that_sleep`.
+**Test.** `test_timers[pulses]`.

@@ -9,4 +9,7 @@
 **Open.** Take two loops of one period, whose deadlines are d apart. On the schedule they fire at the same moment, and one clock has one value then. So one is late by d, or the other is early.
 A clock for each thread hid that, and made time go back between them.
 
-**Test.** `test_each_loop_finds_itself_punctual`, in tests/run/test_open_bugs.py, is expected to fail.
+A timed wait or one-shot timer that counts from such a loop's deadline therefore ends too soon after its tick. We gave those the loop's delay, as its sleeps get, and took that out again.
+Nothing in a deadline says what it counts from: a tester's time-out of 2 ms from now lasted 32, and a wait until just before the next deadline made its loop skip every other one.
+
+**Test.** `test_each_loop_finds_itself_punctual` and `test_a_second_loops_pulse_keeps_its_width_however_it_is_ended` are expected to fail.

@@ -17,7 +17,7 @@ void Loop::start(std::int64_t period, std::int64_t origin) {
   Loop next = period == period_ ? *this : Loop{};
   next.period_ = period;
   next.origin_ = origin;
-  next.locked_ = next.has_stepped_ = false;
+  next.locked_ = next.has_stepped_ = next.has_made_room_ = false;
   *this = next;
 }
 
@@ -64,7 +64,7 @@ std::optional<std::int64_t> Loop::step_to_lead(Lead lead, const Fix& fix, std::i
     // A leader that is overdue has ended, or else has lost more already than the step will cost it.
     const bool has_ended = lead.period == 0 || overdue >= step;
     steps = (outranks || has_ended) && step < slack.value_or(INT64_MAX);
-    beside = slack || !has_ended;
+    beside = (slack || !has_ended) && period_ != ledger()->schedule.period;
   } else if (wants_room_) {
     // A little in each period, so that a faster loop fires no burst.
     step = std::min(step % period_, std::max(run.grid(lead.period), kHarmlessStep));
@@ -106,7 +106,7 @@ void Loop::follow(const Fix& fix) {
   delay_ = modulo(ledger()->schedule.phase + *shift_ - origin_, std::min(period_, run.grid(period_)));
   locked_ = true;
   if (std::exchange(wants_room_, false) && delay_ == 0)
-    ledger()->made_room_for |= size_of(period_), crowding_ = 0;
+    ledger()->made_room_for |= size_of(period_), has_made_room_ = true, crowding_ = 0;
 }
 
 Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
@@ -146,7 +146,8 @@ void Loop::note_return(std::int64_t now, bool regular) {
   if (crowding_ == 0) let_go_ = false;
   if (crowding_ < kTooMuch) return;
   let_go_ = true;
-  wants_room_ = (ledger()->made_room_for & size_of(period_)) == 0;
+  wants_room_ = !has_made_room_ &&
+                (period_ == ledger()->schedule.period || (ledger()->made_room_for & size_of(period_)) == 0);
 }
 
 void Loop::count_off_schedule() const {

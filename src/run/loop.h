@@ -76,6 +76,7 @@ class Loop {
   // at its deadlines until there is room again. The first of its size steps the clock to make that room.
   int crowding_ = 0;
   bool wants_room_ = false;
+  bool has_made_room_ = false;
   bool let_go_ = false;
 };
 

@@ -95,9 +95,9 @@ bool Pace::afford(std::int64_t period, std::int64_t step, std::int64_t now, bool
   now -= ahead_;
   const std::uint64_t size = size_of(grid(period));
   const bool is_first = (ledger_.stepped_for.fetch_or(size) & size) == 0;
-  for (std::int64_t paid_off = ledger_.paid_off;;) {
+  for (std::int64_t paid_off = ledger_.paid_off; !is_first;) {
     const std::int64_t owed = std::max<std::int64_t>(paid_off - now, 0);
-    if (!is_first && (beside || owed / kTimeForEach + step > 2 * grid(period))) return false;
+    if (beside || owed / kTimeForEach + step > 2 * grid(period)) return false;
     if (ledger_.paid_off.compare_exchange_weak(paid_off, now + owed + step * kTimeForEach)) break;
   }
   ledger_.least_slack -= step;

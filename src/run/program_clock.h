@@ -7,8 +7,6 @@
 #include <ctime>
 #include <optional>
 
-#include "run/sleeps.h"
-
 namespace cotime::run {
 
 [[nodiscard]] std::int64_t kernel_now();  // Its CLOCK_MONOTONIC.
@@ -41,9 +39,8 @@ void reach(std::int64_t time);
 // clock. `wait` returns 0 or an errno.
 template <class Wait>
 int wait_until(clockid_t clock, const timespec* deadline, Wait wait) {
-  auto due = is_moved(clock) ? plain_time(deadline) : std::nullopt;
+  const auto due = is_moved(clock) ? plain_time(deadline) : std::nullopt;
   if (!due) return wait(deadline);
-  if (clock == CLOCK_MONOTONIC) due = with_loops_delay(*due);
   for (;;) {
     const timespec translated = for_kernel(*due);
     const int result = wait(&translated);

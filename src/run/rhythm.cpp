@@ -60,21 +60,32 @@ std::optional<Rhythm::Beat> Rhythm::change(const Schedule& schedule, Beat presen
   const std::int64_t since_tick = deadline - present.origin;
   const bool continues = present.period != 0 && since_tick % present.period == 0;
   if (continues && step(0) % present.period == 0) return slowing(schedule, present, now);
-  // While it sleeps to every tick, whatever lies between is a part of the period, until it has long been a
-  // faster loop.
-  const bool is_faster = step(0) / kHabit >= present.period / equal_steps_;
-  if (since_tick > 0 && since_tick <= present.period && !is_faster) return std::nullopt;
+  // While it sleeps to every tick, whatever lies between is a part of the period. A faster loop's steps fill
+  // that, or are new and go on from the tick.
+  const bool goes_on = !repeats_after(present.period) && since_tick / equal_steps_ == step(0);
+  const bool is_faster = equal_steps_ > 2 && (goes_on || step(0) >= present.period / equal_steps_);
+  const bool in_period = since_tick > 0 && since_tick <= present.period;
+  if (in_period && !is_faster) return std::nullopt;
   const std::optional<Beat> beat = shortest_beat();
   const bool fits = beat && schedule.fits(beat->period);
-  if (fits && equal_steps_ > 1) return beat;
+  if (fits && equal_steps_ > 1)
+    return in_period && since_tick % beat->period == 0 ? Beat{beat->period, present.origin} : beat;
   if (repeats && in_round && !continues) return Beat{schedule.period, round_};
-  if (!fits) return std::nullopt;
-  if (std::exchange(last_period_, beat->period) != beat->period) equal_beats_ = 0;
-  // A loop that skips at random has unequal steps too, but they are whole periods or do not go on repeating.
-  const bool has_several = beat->period >= schedule.period && step(0) % schedule.period != 0;
-  const bool is_new = present.period != 0 && beat->period != present.period;
-  if (!has_several || (is_new && equal_beats_ < kHabit)) return std::nullopt;
-  return Beat{beat->period, continues ? deadline : beat->origin};
+  if (!fits || !has_lasted(*beat, schedule, present)) return std::nullopt;
+  return Beat{beat->period, continues ? deadline : first_origin_};
+}
+
+// For a beat with unequal steps.
+bool Rhythm::has_lasted(Beat beat, const Schedule& schedule, Beat present) {
+  if (std::exchange(last_period_, beat.period) != beat.period) equal_beats_ = 0;
+  const auto begins_one = [&](std::int64_t each) { return (each - first_origin_) % beat.period == 0; };
+  if (std::ranges::none_of(deadlines_,
+                           [&](std::int64_t each) { return each >= beat.origin && begins_one(each); }))
+    first_origin_ = beat.origin;
+  // A loop that skips at random has unequal steps too, but they are whole periods and do not go on repeating.
+  const bool is_new = present.period != 0 && beat.period != present.period;
+  const bool is_doubtful = is_new || step(0) % schedule.period == 0;
+  return beat.period >= schedule.period && (!is_doubtful || equal_beats_ >= kHabit);
 }
 
 }  // namespace cotime::run

@@ -34,6 +34,7 @@ class Rhythm {
 
   [[nodiscard]] std::int64_t step(std::size_t age) const { return deadlines_[age] - deadlines_[age + 1]; }
   [[nodiscard]] std::optional<Beat> shortest_beat() const;
+  [[nodiscard]] bool has_lasted(Beat beat, const Schedule& schedule, Beat present);
   [[nodiscard]] std::optional<Beat> slowing(const Schedule& schedule, Beat present, std::int64_t now);
 
   std::array<std::int64_t, kMostSleepsInPeriod + 2> deadlines_{};  // The last comes first.
@@ -43,6 +44,7 @@ class Rhythm {
   std::int64_t equal_beats_ = 0;  // and how many deadlines have kept to it since.
   std::int64_t round_ =
       0;  // The last of the longest run of deadlines that are the schedule's period apart, or 0.
+  std::int64_t first_origin_ = 0;  // Of the last beat with unequal steps, when it began.
   std::int64_t skips_by_choice_ = 0;
 };
 

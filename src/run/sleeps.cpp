@@ -25,23 +25,21 @@ class Sleeper {
   int sleep_to(std::int64_t deadline) {
     const std::int64_t now = program_now(CLOCK_MONOTONIC);
     if (rhythm_.note(deadline)) learn(deadline, now);
-    if (loop_.fired() == 0 && expiry_.has_in_period(deadline) && loop_.period() % expiry_.period == 0)
-      return sleep_plainly(with_delay_of(expiry_, deadline));
+    if (has_no_loop_at(expiry_) && expiry_.has_in_period(deadline) && loop_.period() % expiry_.period == 0)
+      return sleep_plainly(deadline + (counts_from_expiry() ? expiry_.delay : 0));
     // The other sleeps of each period are as exact, but only one is the tick.
     const bool is_tick = loop_.continues_at(deadline);
-    if (is_tick) last_tick_ = deadline, readings_at_tick_ = clock_readings();
+    if (is_tick) last_tick_ = deadline;
     if (is_tick || counts_from_tick(deadline)) return wait(deadline, is_tick);
     loop_.count_off_schedule();
     return sleep_plainly(deadline);
   }
 
   void note(const Tick& expiry, bool waited) {
-    if (loop_.fired() != 0 || (!waited && expiry.period != expiry_.period)) return;
+    if (!has_no_loop_at(expiry) || (!waited && expiry.period != expiry_.period)) return;
     expiry_ = expiry;
-    readings_at_tick_ = clock_readings();
+    readings_at_expiry_ = clock_readings();
   }
-
-  [[nodiscard]] std::int64_t with_delay(std::int64_t time) { return with_delay_of(tick(), time); }
 
  private:
   static int sleep_plainly(std::int64_t deadline) {
@@ -49,17 +47,17 @@ class Sleeper {
     return sleep_until(CLOCK_MONOTONIC, &due);
   }
 
-  [[nodiscard]] Tick tick() const { return {last_tick_, loop_.period(), loop_.delay()}; }
+  [[nodiscard]] bool has_no_loop_at(const Tick& expiry) const {
+    return loop_.fired() + 2 * loop_.period() < expiry.deadline;
+  }
 
-  // A time that counts from a reading of the clock has had the delay already.
-  std::int64_t with_delay_of(const Tick& last, std::int64_t time) {
-    if (!last.has_in_period(time)) return time;
-    has_several_ = has_several_ || time < last.deadline + last.delay;
-    return has_several_ || clock_readings() == readings_at_tick_ ? time + last.delay : time;
+  // Such a sleep needs the delay too. One that counts from a reading of the clock has had it.
+  [[nodiscard]] bool counts_from_expiry() const {
+    return rhythm_.repeats_after(expiry_.period) || clock_readings() == readings_at_expiry_;
   }
 
   bool counts_from_tick(std::int64_t deadline) {
-    if (!tick().has_in_period(deadline)) return false;
+    if (!Tick{last_tick_, loop_.period()}.has_in_period(deadline)) return false;
     has_several_ = has_several_ || rhythm_.repeats_after(loop_.period()) || deadline < loop_.fired();
     return has_several_ || !from_reading_;
   }
@@ -67,7 +65,6 @@ class Sleeper {
   void learn(std::int64_t deadline, std::int64_t now) {
     const Schedule& schedule = ledger()->schedule;
     from_reading_ = std::exchange(readings_, clock_readings()) != clock_readings();
-    has_several_ = has_several_ || (loop_.fired() == 0 && rhythm_.repeats_after(expiry_.period));
     loop_.note_return(now, rhythm_.repeats_after(loop_.period()));
     if (const auto beat = rhythm_.change(schedule, {loop_.period(), last_tick_}, now)) {
       loop_.start(beat->period, beat->origin);
@@ -104,7 +101,7 @@ class Sleeper {
   std::int64_t last_tick_ = 0;  // Its deadline.
   Tick expiry_;                 // Of a timer that the thread waits for.
   std::uint64_t readings_ = 0;
-  std::uint64_t readings_at_tick_ = 0;
+  std::uint64_t readings_at_expiry_ = 0;
   bool has_several_ = false;
   bool from_reading_ = false;  // The thread read the clock before it named its last deadline.
 };
@@ -128,8 +125,6 @@ int sleep_for(clockid_t clock, const timespec* span, timespec* left) {
 }  // namespace
 
 void note_expiry(const Tick& expiry, bool waited) { sleeper.note(expiry, waited); }
-
-std::int64_t with_loops_delay(std::int64_t time) { return sleeper.with_delay(time); }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 

@@ -18,8 +18,4 @@ struct Tick {
 // The thread has read a timer. If it `waited` for that, its sleeps may be parts of the timer's periods.
 void note_expiry(const Tick& expiry, bool waited);
 
-// A loop that does not lead fires after its deadline. If this time counts from the deadline of the thread's
-// last sleep for a tick, it is put off by as much.
-[[nodiscard]] std::int64_t with_loops_delay(std::int64_t time);
-
 }  // namespace cotime::run

@@ -43,6 +43,8 @@ alignas(4096) constinit std::array<std::atomic<pid_t>, 4096 / sizeof(pid_t)> hol
 
 bool blocks(int file) { return (::fcntl(file, F_GETFL) & O_NONBLOCK) == 0; }
 
+std::int64_t time_not_working() { return kernel_now() - read_clock(CLOCK_THREAD_CPUTIME_ID).count(); }
+
 bool is_ready(int file) {
   pollfd expired{file, POLLIN, 0};
   return COTIME_NEXT(poll)(&expired, 1, 0) == 1;
@@ -147,10 +149,8 @@ std::optional<Timer::Setting> Timer::set_kernels(int file, int flags, itimerspec
              COTIME_NEXT(timerfd_gettime)(file, &probe) == 0;
     });
     result.first = !ahead ? 0 : absolute ? given - *ahead : program_now(CLOCK_MONOTONIC) + given;
-    const bool one_shot = absolute && ahead == 0 && result.period == 0;
     if (ahead)
-      setting.it_value = for_kernel((one_shot ? with_loops_delay(given) : given) + slack_until(result.first),
-                                    absolute ? program_offset() : 0);
+      setting.it_value = for_kernel(given + slack_until(result.first), absolute ? program_offset() : 0);
   }
   if (COTIME_NEXT(timerfd_settime)(file, flags, &setting, old) != 0) return std::nullopt;
   return result;
@@ -360,8 +360,8 @@ bool Timer::is_cancelled(int file) const {
 
 // A thread that comes just before its tick may have been woken late, or been busy. Only its CPU time tells.
 bool Timer::has_time_to_spin(std::int64_t left) {
-  const Usage last = std::exchange(
-      usage_, {::pthread_self(), kernel_now() - read_clock(CLOCK_THREAD_CPUTIME_ID).count(), served.polls});
+  const Usage last = std::exchange(usage_, {::pthread_self(), time_not_working(), left, served.polls,
+                                            usage_.may_drain || usage_.polls != served.polls});
   return !repeated_ || last.thread != usage_.thread ||
          usage_.not_working - last.not_working + std::max<std::int64_t>(left, 0) >= kLeastSpare;
 }
@@ -369,9 +369,9 @@ bool Timer::has_time_to_spin(std::int64_t left) {
 // An event loop that reads until nothing is left must get to its other descriptors, though the next bell has
 // rung.
 bool Timer::is_being_drained(int file) {
-  return repeated_ && served.polls != 0 && usage_.thread == ::pthread_self() &&
-         std::exchange(usage_.polls, 0) == served.polls &&
-         program_now(CLOCK_MONOTONIC) < next_ + loop_.delay() && !blocks(file);
+  return repeated_ && usage_.may_drain && usage_.thread == ::pthread_self() && usage_.polls == served.polls &&
+         program_now(CLOCK_MONOTONIC) < next_ + loop_.delay() && !blocks(file) &&
+         time_not_working() - usage_.not_working < usage_.left && std::exchange(usage_.may_drain, false);
 }
 
 // Under the lock, after the kernel has counted `rings`. It sets the next bell now, so that no system call

@@ -91,8 +91,10 @@ class Timer {
   struct Usage {
     pthread_t thread;
     std::int64_t not_working;  // From any origin.
+    std::int64_t left;         // Until the tick.
     std::uint64_t polls;
-  } usage_{};  // At the last read.
+    bool may_drain;  // The thread has polled since it was last refused.
+  } usage_{};        // At the last read.
   Loop loop_;
 };
 

@@ -64,10 +64,7 @@ int set_signal_timer(int flags, const itimerspec* setting, itimerspec* old, Set 
   itimerspec translated = *setting;  // `old` may be the same object.
   const auto ahead = moved_clock_ahead(
       [&](itimerspec& probe) { return set(&probe, std::exchange(old, nullptr)) == 0 && get(&probe) == 0; });
-  const bool one_shot = ahead == 0 && plain_time(&translated.it_interval) == 0;
-  if (ahead)
-    translated.it_value =
-        for_kernel((one_shot ? with_loops_delay(first) : first) + slack_until(first - *ahead));
+  if (ahead) translated.it_value = for_kernel(first + slack_until(first - *ahead));
   return set(&translated, old);
 }
 

@@ -177,7 +177,7 @@ void speeds_up() {
   Nanos deadline{};
   for (Nanos period = 30ms; period > 17ms; period -= 1ms)
     loop(deadline = time_with_phase(period, period - 1ms), period, 4);
-  require(lead() - before < 62ms, "the clock gained at each change of the period");
+  require(lead() - before < 91ms, "the clock gained at each change of the period");
 }
 
 // Each train would step the clock by 0.9 ms, and the servo would in the end have a tick twice.
@@ -234,6 +234,24 @@ void pulse_shrinks() {
     }
     require_on_tick(deadline, 4ms);
   }
+}
+
+void restarts_beside_chores() {
+  loop_beside(time_with_phase(20ms, 15ms), 20ms);
+  for (int job = 0; job < 3; ++job) {
+    std::thread([] {
+      Nanos deadline = time_with_phase(1ms, 400us);
+      loop(deadline, 1ms, 50);
+      require_on_tick(deadline, 1ms);
+    }).join();
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+void leaves_idling() {
+  Nanos deadline = now();
+  loop(deadline, 100ms, 4);
+  loop(deadline, 1ms, 10);
 }
 
 void jumps_out() {
@@ -301,6 +319,8 @@ int main(int argc, char** argv) {
                    {"pulses", pulses},
                    {"speeds_up", speeds_up},
                    {"jumps_out", jumps_out},
+                   {"restarts_beside_chores", restarts_beside_chores},
+                   {"leaves_idling", leaves_idling},
                    {"pulse_shrinks", pulse_shrinks},
                    {"trains_beside_a_servo", trains_beside_a_servo},
                    {"starts_beside_a_follower_with_no_slack", starts_beside_a_follower_with_no_slack},

@@ -28,8 +28,8 @@ def start_locked(plant, *words):
 
 @pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "begins_again_beside_its_like", "stages",
                                   "executes", "little_to_spare", "fast_after_slow", "crowded 20", "crowded 1",
-                                  "pulses sleep", "pulses semaphore", "pulses timer", "speeds_up",
-                                  "jumps_out", "trains_beside_a_servo",
+                                  "pulses sleep", "restarts_beside_chores", "speeds_up",
+                                  "jumps_out",
                                   "starts_beside_a_follower_with_no_slack"])
 def test_loops_that_sleep(press, case):
     assert report_of(press, SLEEPS, *case.split())["loops"]
@@ -39,7 +39,7 @@ def test_loops_that_sleep(press, case):
                                   "forked_within_a_read", "handler_within_a_read", "stopped_within_a_read",
                                   "put_off_within_a_read", "put_off_through_a_duplicate", "little_to_spare",
                                   "slow", "tight", "overruns_once", "drained", "pulses",
-                                  "read_through_a_duplicate"])
+                                  "read_through_a_duplicate", "polled_unseen"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
 
@@ -52,6 +52,19 @@ def test_a_polled_timer_is_ready_only_when_due_though_the_kernels_clock_gains_on
 @pytest.mark.parametrize("case, period", [("fraction", "80ms"), ("skips_at_random", "1ms")])
 def test_a_small_fraction_of_the_period_is_one_loop_with_ticks_of_its_own(press, case, period):
     assert len(report_of(press, SLEEPS, case, period=period)["loops"]) == 1
+
+
+def test_trains_of_a_faster_loop_leave_the_clock_to_the_loop_that_was_named(press):
+    assert report_of(press, SLEEPS, "trains_beside_a_servo", period="100ms")["loops"]
+
+
+def test_a_loop_that_leaves_idling_is_soon_a_fast_one(press):
+    loops = report_of(press, SLEEPS, "leaves_idling")["loops"]
+    assert [loop["period_ns"] for loop in loops] == [100 * MS, MS]
+
+
+def test_a_pulse_may_last_a_whole_number_of_the_schedules_periods(press):
+    report_of(press, SLEEPS, "several_sleeps", 0, 1000)
 
 
 def test_a_second_sleep_in_some_periods_leaves_it_one_loop(press):

@@ -4,6 +4,7 @@ import json
 import subprocess
 import sys
 
+import pytest
 from controller import MS, Controller, under_run
 from known_bug import known_bug, the_bug
 from rig import PREFIX, run
@@ -63,4 +64,15 @@ def test_a_timer_that_is_read_by_another_call_is_not_early(press):
         result = subprocess.run(command, capture_output=True, text=True, timeout=60)
         with the_bug():
             assert "an expiry came early" not in result.stderr
+        assert result.returncode == 0, result.stderr
+
+
+@known_bug("run-second-loop-finds-itself-late")
+@pytest.mark.parametrize("way", ["semaphore", "timer"])
+def test_a_second_loops_pulse_keeps_its_width_however_it_is_ended(press, way):
+    command = under_run(press, "--period=1ms", PREFIX / "tests/sleep_cases", "pulses", way)
+    for _ in range(5):  # A stall of the first loop lets the second lead.
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        with the_bug():
+            assert "cut short" not in result.stderr
         assert result.returncode == 0, result.stderr

@@ -1,6 +1,7 @@
 // timer_cases CASE: programs with periodic timerfds. See plain.h.
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <thread>
@@ -150,6 +151,17 @@ void overruns_once() {
   }
 }
 
+void polled_unseen() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+  set_timer(timer, 10ms, 10ms);
+  pollfd bell{timer, POLLIN, 0};
+  ::poll(&bell, 1, 0);
+  int refusals = 0;
+  for (int round = 0; round < 30; ++round)
+    refusals += ::syscall(SYS_poll, &bell, 1, -1) == 1 && expiries(timer) == 0 ? 1 : 0;
+  require(refusals < 5, "a readable timer gave nothing");
+}
+
 void drained() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
   set_timer(timer, next_expiry = now() + 2ms, 2ms, TFD_TIMER_ABSTIME);
@@ -233,6 +245,7 @@ int main(int /*argc*/, char** argv) {
                          {"put_off_through_a_duplicate", put_off_through_a_duplicate},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
+                         {"polled_unseen", polled_unseen},
                          {"read_by_readv", read_by_readv},
                          {"read_through_a_duplicate", read_through_a_duplicate},
                          {"overruns_once", overruns_once},
