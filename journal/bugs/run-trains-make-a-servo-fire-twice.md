@@ -9,6 +9,7 @@
 **Fix.** While another loop runs, only the first loop of each size steps the clock, and never by so much that a follower's delay would wrap. Followers note their slack in the ledger for that. Room is likewise made once for each size, and no longer once for each start.
 We weighed letting the delay grow past a period instead. A thread that starts later with the same deadlines would then fire a period apart from the first.
 A loop with `--period` is exempt from both limits on how often. Without that, a busy servo that was restarted beside chores left the schedule, as the next tester found.
+Nor does a follower hold up a step in its first second. Otherwise the fastest of three loops that start together was now and then left late, which a test showed once.
 The cost: any other loop that begins again beside others finds itself late by under a period.
 
 **Test.** `trains_beside_a_servo` and `starts_beside_a_follower_with_no_slack` in tests/run/sleep_cases.cpp. The drawn programs check that no loop has a tick twice.

@@ -11,6 +11,14 @@
 #include "run/trust.h"
 
 namespace cotime::run {
+namespace {
+
+// A program's loops start in any order, and the fastest must get its step. So a loop this young holds up
+// none.
+constexpr std::int64_t kStartUp = 1'000'000'000;
+constexpr std::int64_t kAnySlack = INT64_MAX;
+
+}  // namespace
 
 void Loop::start(std::int64_t period, std::int64_t origin) {
   resign();
@@ -94,7 +102,7 @@ void Loop::follow(const Fix& fix) {
     // The last leader may be asleep, and does not know yet that it follows.
     if (settled && lead.period > period_ && lead.period == run.grid(lead.period) &&
         run.lead_due() > fix.now.time_ns + shift)
-      run.note_follower(lead.period - *step, fix.now.time_ns + shift, run.lead_due() + *step);
+      run.note_follower(kAnySlack, fix.now.time_ns + shift, run.lead_due() + *step);
     has_stepped_ = has_stepped_ || (settled && !locked_);
     due_ = run.lead_due();
     lead = own;
@@ -120,7 +128,8 @@ void Loop::keep_lead(std::int64_t time) {
   constexpr int kTicksRemembered = 8;
   const std::int64_t now = program_now(CLOCK_MONOTONIC);
   if ((!leads_ || delay_ != 0) && period_ == pace().grid(period_))
-    pace().note_follower(period_ - delay_, now, std::max(time, now) + 2 * period_);
+    pace().note_follower(now - origin_ > kStartUp ? period_ - delay_ : kAnySlack, now,
+                         std::max(time, now) + 2 * period_);
   if (!leads_) return;
   const auto own_mark = static_cast<std::int64_t>(number_ % ledger()->tallies.size());
   const std::int64_t due = std::max(time, now) + period_ + own_mark;

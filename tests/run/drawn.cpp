@@ -39,6 +39,8 @@ class Actor {
     }
   }
 
+  void loop_to_the_end() { loop(true); }
+
  private:
   Nanos span(Nanos most) { return Nanos{dice_() % most.count()}; }
   bool one_in(unsigned odds) { return dice_() % odds == 0; }
@@ -54,7 +56,7 @@ class Actor {
     }
   }
 
-  void loop() {
+  void loop(bool lasts = false) {
     const Nanos period = kPeriods[dice_() % kPeriods.size()];
     const bool skips = one_in(2);
     const bool pulses = one_in(3);
@@ -69,13 +71,13 @@ class Actor {
     int other_sleeps = 0;
     Nanos deadline = start;
     Nanos third{};
-    std::int64_t last_tick = 0;  // 0 after a stall, when a loop catches up.
-    for (int firing = 1; firing <= firings; ++firing) {
+    std::int64_t last_tick = 0;  // 0 while it is young, and after a stall.
+    for (int firing = 1; firing <= firings || (lasts && !ending); ++firing) {
       deadline = own_timer >= 0 ? deadline + read_timer() * period
                                 : sleep(deadline, period, may_skip && skips && firing > 3);
       const Nanos fired = truth() + 2us;
       in_phase += fired % period < 100us ? 1 : 0;
-      if (firing <= 3 || now() - deadline >= period - 200us) {
+      if (deadline - start < 1100ms || now() - deadline >= period - 200us) {
         last_tick = {};
       } else if (fired % period < 100us) {
         require(may_skip || std::exchange(last_tick, fired / period) != fired / period,
@@ -153,6 +155,7 @@ void run(std::uint64_t seed) {
   const Nanos before = lead();
   std::vector<std::thread> threads(1 + seed % 4);
   for (std::thread& thread : threads) thread = std::thread(&Actor::live, Actor(dice()));
+  threads.emplace_back(&Actor::loop_to_the_end, Actor(dice()));
   ::alarm(0);
   while (std::getchar() != EOF) continue;
   ::alarm(30);
