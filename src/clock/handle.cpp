@@ -133,6 +133,13 @@ bool HandleState::raise(Ceiling& ceiling, const std::atomic<bool>& lost, bool me
   return rises && (swap_mark(own, wanted) || load(cover_) == cover.word);
 }
 
+// False if a marker has come first, so that others may have missed it.
+bool HandleState::leave_trail(Cover wanted, const Markers& seen, const records::HostStatus& status,
+                              const records::VmclockPage& vmclock) {
+  trail_->raise(wanted);
+  return seen == Markers{{peek(status.signal_word)}, peek(vmclock.disruption_marker)};
+}
+
 std::atomic<HostTime>& HandleState::this_threads_last() {
   Last& last = last_of(this_thread());
   const void* owner = load(last.owner);
@@ -200,6 +207,10 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     Outcome outcome = outcome_of(result.seen, in_force, earlier, shared.member, result.lost);
     result.doubts = is_in_doubt(terms, doubts);
     if (result.doubts) outcome = doubted(outcome);
+    if (trail_ != nullptr && outcome.reading.status == Status::kSynced &&
+        !leave_trail(Cover::of(outcome.reading.time, terms.generation), result.seen.view.markers,
+                     *shared.status, *shared.vmclock))
+      continue;
     if (outcome.mark != before && !swap_mark(before, outcome.mark)) continue;
     if (is_first_to_meet(result.seen, counted, met)) least = counted.reported + 1;
     // A loss counts once the handle has a time that it can disrupt, and for good on the next files.

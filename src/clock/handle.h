@@ -53,6 +53,9 @@ class HandleState {
   // At the opening. The clock has shown at least its ceiling, which the handle still has if its files go.
   void begin(const Look& first);
 
+  // For an observer, before any read.
+  void leave_trail_in(Trail* trail) { trail_ = trail; }
+
   // Ends `earlier`, and goes on from its mark and its count, on files whose terms are `first`.
   void take_over(HandleState& earlier, const Terms& first);
 
@@ -112,6 +115,8 @@ class HandleState {
   [[nodiscard]] bool swap_mark(Mark seen, Mark next);
   [[nodiscard]] bool raise(Ceiling& ceiling, const std::atomic<bool>& lost, bool member, Cover seen,
                            Mark wanted);
+  [[nodiscard]] bool leave_trail(Cover wanted, const Markers& seen, const records::HostStatus& status,
+                                 const records::VmclockPage& vmclock);
   [[nodiscard]] static bool note_shared(Last& last, HostTime time);
   [[nodiscard]] bool count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                            std::uint32_t& reported);
@@ -129,6 +134,7 @@ class HandleState {
   std::atomic<std::uint64_t> doubted_{0};  // A generation in which it runs on alone, with no bound.
   std::atomic<bool> lost_{false};          // For good, even if the files come to look whole again.
   std::uint64_t name_ = draw_name();
+  Trail* trail_ = nullptr;
   alignas(64) Latest latest_{0};
   std::array<Last, std::size_t{1} << kThreadBits> lasts_{};
 
@@ -195,9 +201,12 @@ inline bool HandleState::read_quickly(const Page& page, Ceiling& ceiling, Latest
   const std::uint64_t trace = trace_of(time, result.reading.epoch);
   if (rarely(lag_behind(trace, given) != Nanos::zero())) return false;
   const Cover wanted = Cover::of(time, head);
-  if (rarely(found != wanted || load(cover_) != wanted.word) &&
-      !raise(ceiling, lost, member, found, {wanted, head}))
-    return false;
+  if (rarely(found != wanted || load(cover_) != wanted.word)) {
+    if (trail_ != nullptr && load(cover_) != wanted.word &&
+        !leave_trail(wanted, {{signal}, word(offsetof(Summary, markers.vmclock))}, status, vmclock))
+      return false;
+    if (!raise(ceiling, lost, member, found, {wanted, head})) return false;
+  }
   note_latest(latest, given, trace);
   if (rarely(!owns)) return note_shared(last, time);
   store(last.owners, time);

@@ -21,6 +21,7 @@ struct Shared {
   bool member = false;                      // The ceiling is mapped writable.
   bool counts_marks = false;                // Every view has them. Only the agent needs that.
   Latest* latest = nullptr;
+  Trail* trail = nullptr;  // Null if this process cannot have it.
 };
 
 struct Look {

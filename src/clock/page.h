@@ -12,6 +12,7 @@
 
 #include "clock/entry.h"
 #include "clock/shortcut.h"
+#include "clock/trail.h"
 #include "clock/words.h"
 #include "transport/layout.h"
 
@@ -134,6 +135,7 @@ struct Page {
   // One that the agent could not judge, since it had lost the files of that epoch. Their handles can.
   transport::Checksummed<transport::HostConsent> consent;
   std::uint64_t has_tails;  // 1 if the page and the ceiling were given room past their ends.
+  transport::Checksummed<TrailName> trail;
   // A generation that has been put in force, plus kEnded once the page has. The ceiling names that generation
   // or the next.
   alignas(4096) std::atomic<std::uint64_t> head;

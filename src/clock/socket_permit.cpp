@@ -51,6 +51,8 @@ bool SocketPermit::is_as_started() noexcept {
   return filters_at_load && this_threads_status().filters == filters_at_load;
 }
 
+bool SocketPermit::has_no_filter() noexcept { return this_threads_status().filters == 0; }
+
 bool SocketPermit::covers_this_thread() const noexcept {
   const ThreadStatus status = this_threads_status();
   if (status.filters == 0) return true;

@@ -19,6 +19,8 @@ class SocketPermit {
   // True if it has only those that the program was started with. The manual asks them to allow Unix sockets.
   [[nodiscard]] static bool is_as_started() noexcept;
 
+  [[nodiscard]] static bool has_no_filter() noexcept;
+
  private:
   bool tried_ = false;
   std::optional<int> filters_;  // Empty if /proc did not say.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "clock/margin.h"
+
 namespace cotime::clock {
 namespace {
 
@@ -41,6 +43,18 @@ Reading kept_within(const Reading& reading, HostTime step, Cover ceiling) {
   return step > reading.time ? Reading{step, kUnbounded, Status::kHoldover} : reading;
 }
 
+// Without a date, that is known only from the observers themselves. They are believed no further than the
+// counter and the margin reach, so a false trail can do nothing unless the counter has leapt.
+HostTime observed(const Terms& terms, const Leg& leg, const View& view, HostTime by_counter) {
+  const bool dated = is_marked(terms, view) && on(leg.timescale, view.marked) != kNoTime &&
+                     view.dated_marker == view.markers.signal.marker();
+  const bool recent = view.trail.names(terms.generation) ||
+                      (terms.change != Change::kRestart && view.trail.names(terms.generation - 1));
+  if (dated || !recent) return kNoTime;
+  const HostTime margin = std::max(synced_until(terms.last.model), synced_until(terms.next.model));
+  return margin == HostTime{} ? kNoTime : std::min({view.trail.foot(), by_counter, margin});
+}
+
 }  // namespace
 
 HostTime aim_at(const ClockModel& model, RawTime now) {
@@ -73,6 +87,7 @@ Verdict judge(const Terms& terms, Cover ceiling, const View& view) {
   // Low enough that a clock which stands at the top of its quantum is still behind any SYNCED one.
   const HostTime stair = foot_of(std::max(host, kNoTime + 2 * kQuantum) - 2 * kQuantum);
   verdict.stand = top_of(std::max({ceiling.foot(), stair, above_date(terms, leg, view, reading.time)}));
+  if (marked) verdict.stand = std::max(verdict.stand, top_of(observed(terms, leg, view, reading.time)));
 
   // A clock with no bound climbs the stairs. One that has just gained a wide bound stays on the last, and
   // shows no bound while it stands. A stair is the foot of its quantum, so the ceiling tells of it if the

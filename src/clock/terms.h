@@ -37,6 +37,7 @@ struct View {
   records::Dated marked_before;
   std::uint64_t dated_marker = 0;
   std::uint64_t marks = 0;  // How many markers have been completed.
+  Cover trail;
 };
 
 // A model, and what goes with it for as long as it is in force.

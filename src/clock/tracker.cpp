@@ -45,6 +45,18 @@ int attach_loan(Files& files, const char* ceiling, const LentFiles& lent) {
   return refused || (failure != 0 && failure != EAGAIN) ? EBUSY : failure;
 }
 
+// A seccomp filter may kill for the calls that it takes.
+void attach_trail(Files& files, const Files* earlier) {
+  const TrailName name = files.page.trail.read().value_or(TrailName{});
+  Trail*& trail = files.notes.shared.trail;
+  trail = earlier != nullptr ? earlier->notes.shared.trail : nullptr;
+  if (trail == nullptr || trail->key != name.key) {
+    if (SocketPermit::has_no_filter()) files.notes.trail = Trail::attach(name);
+    trail = files.notes.trail.get();
+  }
+  if (!files.notes.shared.member && files.notes.shared.status != nullptr) files.handle.leave_trail_in(trail);
+}
+
 // It writes nothing.
 void look_as_observer(const Files& files, Look& seen) {
   Shared shared = files.notes.shared;
@@ -105,6 +117,7 @@ Tracker::Tracker(const std::filesystem::path& page)
     failure = open(nullptr, kRetry, first);
   }
   if (failure == 0 || failure == EBUSY || failure == ENODEV) {
+    attach_trail(*first, nullptr);
     Look seen;
     look_as_observer(*first, seen);
     first->handle.begin(seen);
@@ -249,6 +262,7 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
   look_as_observer(*next, first);
   // A handle that has had a time does not go back to having none.
   if (first.ended || (!first.terms.is_set() && from.handle.has_had_a_time())) return false;
+  attach_trail(*next, &from);
   next->handle.take_over(from.handle, first.terms);
   if (had_consent(from, next->page, first.terms)) next->handle.release_if_far_ahead(first);
   next->notes.earlier = &from;

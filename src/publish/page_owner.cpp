@@ -191,6 +191,9 @@ PageOwner::Found PageOwner::find() {
   Files& files = *found.files;
   const PageHeader& header = files.notes.header;
   header_.tick_scale = header.tick_scale;
+  trail_name_ = files.page.trail.read().value_or(TrailName{});
+  trail_ = Trail::attach(trail_name_);
+  give_trail(files);
   const fs::path ceiling = folder.plain_file(next_to(path_, kCeilingSuffix));
   found.has_ceiling = facts_of(ceiling).st_size == sizeof(CeilingFile) &&
                       files.attach_ceiling(ceiling.c_str(), Access::kWrite) == 0;
@@ -264,6 +267,12 @@ bool PageOwner::had_applications(const Files& files) const {
   return files.claim().boot == boot_ && (sources_.in_vm || files.claim().container == container_);
 }
 
+void PageOwner::give_trail(Files& files) {
+  if (!trail_) trail_ = Trail::make(trail_name_);
+  files.page.trail.write(trail_name_);
+  files.notes.shared.trail = trail_.get();
+}
+
 void PageOwner::open_markers() {
   opened_[kVmclock] = sources_.vmclock.empty() ? Descriptor{} : open_for_lending(sources_.vmclock);
   opened_[kRegion] = open_for_lending(sources_.region);
@@ -315,6 +324,7 @@ MappedFiles PageOwner::draft() {
   check(Files::map(folder.plain_file(page).c_str(), Access::kWrite, nullptr, files), page);
   check(files->attach_ceiling(folder.plain_file(ceiling).c_str(), Access::kWrite), ceiling);
   files->ceiling_file.boot = header_.boot;
+  give_trail(*files);
   files->page.has_tails = has_tails ? 1 : 0;
   check(attach_markers(*files), sources_.region);
   return files;

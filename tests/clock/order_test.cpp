@@ -749,12 +749,49 @@ TEST_F(Order, AHandleThatFindsItsRegionGoneRunsOnWithNoBoundInAnyStatus) {
 }
 
 TEST_F(Order, NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate) {
+  for (int kind = 0; kind < 6; ++kind) {
+    rig.advance(100ms);
+    const cotime_reading observed = now(open_as_observer(rig));
+    ASSERT_EQ(observed.status, COTIME_SYNCED);
+    if (kind >= 2) rig.writer.reset();
+    kind % 2 == 0 ? rig.mark_by_vmclock() : rig.mark_undated();
+    rig.jump(kind * 100ms);
+    if (kind >= 4) rig.start_agent();
+    EXPECT_GE(now(clock).time_ns, observed.time_ns) << kind;
+    EXPECT_LE(now(clock).time_ns, ns(rig.truth() + kQuantum)) << kind;
+    rig.start_agent();
+    for (int round = 0; round < 2; ++round, rig.advance(1ms)) {
+      static_cast<void>(rig.writer->check());
+      rig.resync();
+    }
+  }
+}
+
+TEST_F(Order, NorIfTheCounterGoesBackUnderIt) {
   rig.advance(100ms);
   const cotime_reading observed = now(open_as_observer(rig));
   ASSERT_EQ(observed.status, COTIME_SYNCED);
   rig.mark_by_vmclock();
+  rig.jump(-50ms);
   ASSERT_TRUE(distrusted(now(clock)));
   known_bug("member-reads-below-an-observer", now(clock).time_ns >= observed.time_ns);
+}
+
+TEST_F(Order, AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin) {
+  const platform::Mapping file(rig.page, platform::Access::kRead);
+  const Trail::Attached trail = Trail::attach(file.as<Page>().trail.read().value());
+  ASSERT_TRUE(trail);
+  trail->word = Cover::of(rig.truth() + 1h, file.as<Page>().head).word;
+  const std::int64_t margin = cotime_synced_until(clock.get());
+  EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
+  EXPECT_EQ(now(open_as_observer(rig)).time_ns, ns(rig.truth()));
+  rig.mark_by_vmclock();
+  EXPECT_LE(now(clock).time_ns, ns(rig.truth() + kQuantum));
+  rig.mark();
+  rig.jump(1h);
+  EXPECT_LE(now(clock).time_ns, ns(rig.truth() + 67us));
+  rig.mark_undated();
+  EXPECT_LE(now(clock).time_ns, margin + kQuantum.count());
 }
 
 TEST_F(Order, AJumpBackWithinAQuantumPutsNoMemberBelowAnotherAndNoThreadBelowItsHandle) {
