@@ -9,6 +9,7 @@
 #include "clock/confinement.h"
 #include "clock/epoch.h"
 #include "clock/observer.h"
+#include "clock/socket_permit.h"
 #include "support/known_bug.h"
 
 namespace cotime::clock {
@@ -749,6 +750,7 @@ TEST_F(Order, AHandleThatFindsItsRegionGoneRunsOnWithNoBoundInAnyStatus) {
 }
 
 TEST_F(Order, NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate) {
+  if (!SocketPermit::has_no_filter()) GTEST_SKIP() << "a handle under a seccomp filter has no trail";
   for (int kind = 0; kind < 6; ++kind) {
     rig.advance(100ms);
     const cotime_reading observed = now(open_as_observer(rig));
