@@ -81,7 +81,8 @@ Outcome outcome_of(const Look& seen, Mark mark, HostTime last, bool member, bool
 }
 
 // As under a void region, the clock runs on. But nobody else need have found that.
-Outcome doubted(const Outcome& outcome) {
+Outcome doubted_if(bool doubts, const Outcome& outcome) {
+  if (!doubts) return outcome;
   return {{outcome.reading.time, kUnbounded, Status::kHoldover}, outcome.mark, outcome.stands, true, true};
 }
 
@@ -134,10 +135,17 @@ bool HandleState::raise(Ceiling& ceiling, const std::atomic<bool>& lost, bool me
 }
 
 // False if a marker has come first, so that others may have missed it.
-bool HandleState::leave_trail(Cover wanted, const Markers& seen, const records::HostStatus& status,
+bool HandleState::leave_trail(Cover wanted, Markers seen, const records::HostStatus* status,
                               const records::VmclockPage& vmclock) {
+  if (trail_ == nullptr || load(cover_) == wanted.word) return true;
   trail_->raise(wanted);
-  return seen == Markers{{peek(status.signal_word)}, peek(vmclock.disruption_marker)};
+  return seen == Markers{{peek(status->signal_word)}, peek(vmclock.disruption_marker)};
+}
+
+bool HandleState::leave_trail(const Shared& shared, const Look& seen, const Reading& reading) {
+  if (reading.error == kUnbounded) return true;
+  return leave_trail(Cover::of(reading.time, seen.terms.generation), seen.view.markers, shared.status,
+                     *shared.vmclock);
 }
 
 std::atomic<HostTime>& HandleState::this_threads_last() {
@@ -206,12 +214,10 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     const Mark in_force = before.generation < terms.consented ? Mark{} : before;
     Outcome outcome = outcome_of(result.seen, in_force, earlier, shared.member, result.lost);
     result.doubts = is_in_doubt(terms, doubts);
-    if (result.doubts) outcome = doubted(outcome);
-    if (trail_ != nullptr && outcome.reading.status == Status::kSynced &&
-        !leave_trail(Cover::of(outcome.reading.time, terms.generation), result.seen.view.markers,
-                     *shared.status, *shared.vmclock))
+    outcome = doubted_if(result.doubts, outcome);
+    if (!leave_trail(shared, result.seen, outcome.reading) ||
+        (outcome.mark != before && !swap_mark(before, outcome.mark)))
       continue;
-    if (outcome.mark != before && !swap_mark(before, outcome.mark)) continue;
     if (is_first_to_meet(result.seen, counted, met)) least = counted.reported + 1;
     // A loss counts once the handle has a time that it can disrupt, and for good on the next files.
     std::uint32_t disruptions =

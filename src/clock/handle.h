@@ -115,8 +115,9 @@ class HandleState {
   [[nodiscard]] bool swap_mark(Mark seen, Mark next);
   [[nodiscard]] bool raise(Ceiling& ceiling, const std::atomic<bool>& lost, bool member, Cover seen,
                            Mark wanted);
-  [[nodiscard]] bool leave_trail(Cover wanted, const Markers& seen, const records::HostStatus& status,
+  [[nodiscard]] bool leave_trail(Cover wanted, Markers seen, const records::HostStatus* status,
                                  const records::VmclockPage& vmclock);
+  [[nodiscard]] bool leave_trail(const Shared& shared, const Look& seen, const Reading& reading);
   [[nodiscard]] static bool note_shared(Last& last, HostTime time);
   [[nodiscard]] bool count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                            std::uint32_t& reported);
@@ -201,12 +202,10 @@ inline bool HandleState::read_quickly(const Page& page, Ceiling& ceiling, Latest
   const std::uint64_t trace = trace_of(time, result.reading.epoch);
   if (rarely(lag_behind(trace, given) != Nanos::zero())) return false;
   const Cover wanted = Cover::of(time, head);
-  if (rarely(found != wanted || load(cover_) != wanted.word)) {
-    if (trail_ != nullptr && load(cover_) != wanted.word &&
-        !leave_trail(wanted, {{signal}, word(offsetof(Summary, markers.vmclock))}, status, vmclock))
-      return false;
-    if (!raise(ceiling, lost, member, found, {wanted, head})) return false;
-  }
+  if (rarely(found != wanted || load(cover_) != wanted.word) &&
+      !(leave_trail(wanted, {{signal}, word(offsetof(Summary, markers.vmclock))}, &status, vmclock) &&
+        raise(ceiling, lost, member, found, {wanted, head})))
+    return false;
   note_latest(latest, given, trace);
   if (rarely(!owns)) return note_shared(last, time);
   store(last.owners, time);
