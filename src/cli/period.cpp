@@ -50,7 +50,20 @@ std::optional<Nanos> parse_as(const std::string& text, const std::string& format
   return fields.tm_mday == day ? std::optional{moment} : std::nullopt;  // The 30th of February has moved on.
 }
 
-// A night shift looks just like a time in a zone west of Greenwich.
+// A night shift looks just like a time in a zone west of Greenwich. So what could be one or two shifts is
+// refused.
+void refuse_a_shift(const std::string& text) {
+  std::smatch parts;
+  if (!std::regex_match(text, parts, std::regex(R"(( *(?:\d+-\d+-\d+ +)?)(\d+:\d+) *-(\d\d):(\d\d) *)")))
+    return;
+  const auto start = parse_as(parts[2], "%R");
+  const Nanos end = std::stoi(parts[3]) * 1h + std::stoi(parts[4]) * 1min;
+  if (!start || (end - *start + 24h) % 24h > 16h) return;
+  throw BadInput(fmt::format(
+      "\"{}\" looks like a range, for which give --since and --until; for one time in that zone, write {}",
+      text, parts.format("$1$2-$3$4")));
+}
+
 void say_if_like_a_range(const std::string& text, Nanos moment) {
   if (!std::regex_match(text.substr(0, kLongestText), std::regex(R"( *[\d:]+ *-[\d:]+ *)"))) return;
   fmt::print(stderr, "cotime: \"{}\" is one time with its zone, {}; for a range, give --since and --until\n",
@@ -76,6 +89,7 @@ Nanos parse_moment(const std::string& text, Nanos now, End end) {
         Nanos{std::stol((decimals.str(2) + std::string(9, end == End::kLast ? '9' : '0')).substr(0, 9))};
     whole = decimals.format("$`$1$'");
   }
+  refuse_a_shift(whole);
   if (const auto span = parse_span(whole)) return now - *span;
   std::ranges::transform(whole, whole.begin(),
                          [](char each) { return std::toupper(each, std::locale::classic()); });

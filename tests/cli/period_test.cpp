@@ -48,6 +48,15 @@ TEST(Period, AnEndTakesInAllOfItsDayOrMinuteOrSecond) {
   EXPECT_EQ(end("90m"), "2027-01-05T08:30:00.000000000Z");
 }
 
+TEST(Period, TakesNoNightShiftForATimeInAZone) {
+  for (const char* text :
+       {"22:00-06:00", "18:00 -06:00", "00:00-08:00", "3:00-04:00", "2027-01-04 22:00-06:00"})
+    EXPECT_THROW(parsed(text), BadInput) << text;
+  for (const char* text : {"2027-01-04T22:00-06:00", "2027-01-04 22:00:00-06:00", "2027-01-04 22:00-0600"})
+    EXPECT_EQ(parsed(text), parsed("2027-01-05 04:00")) << text;
+  EXPECT_EQ(parsed("06:00-05:00"), parsed("11:00"));
+}
+
 TEST(Period, RefusesWhatIsNoTime) {
   for (const char* text : {"", "soon", "25:00", "2027-02-30", "9999-01-01", "99999d", "03:12 press",
                            "06:00-14:00", "14:00-22:00", "06:00+91:00", "03:00-03:10"})
