@@ -25,6 +25,24 @@ Status best_status(const clock::Reading& aged, const Statistics::Circumstances& 
   return circumstances.dropped ? std::max(aged.status, Status::kHoldover) : Status::kSynced;
 }
 
+// The same clock, from a later start.
+clock::ClockModel aged_to(clock::ClockModel model, RawTime now) {
+  model.slew.time = clock::time_at(model, now);
+  model.slew.anchor = now;
+  return model;
+}
+
+// What readers have after the round. They keep `before` until the page takes another model, however long the
+// agent is held up on the way.
+clock::ClockModel in_readers_hands(const clock::ClockModel& before, const clock::ClockModel& next,
+                                   const Statistics::Circumstances& circumstances) {
+  const RawTime now = next.slew.anchor;
+  const RawTime in_force = std::max(now, circumstances.in_force);
+  if (!synced_at(before, now) || !synced_at(next, now)) return next;
+  if (circumstances.dropped) return aged_to(before, now);
+  return synced_at(before, in_force) && synced_at(next, in_force) ? next : aged_to(next, in_force);
+}
+
 records::LastStanding last_set(const records::GuestReport& report) {
   if (report.status == static_cast<std::int64_t>(Status::kUnsynced)) return report.sync.before_loss;
   return {report.time, report.synced_until, report.epoch};
@@ -96,12 +114,11 @@ bool Statistics::outlasts_any_marker(RawTime now) const {
          (now - start > kRecovery || (synced_at(published_, start) && !synced_at(published_, now)));
 }
 
-// A counter that has run on until the marker was not frozen, so readers met the end of their margin first.
+// A counter that has run past the margin was not yet frozen then, so readers met its end before the marker.
 bool Statistics::had_left_before(const records::Dated& marked, RawTime now) const {
   if (marked.timescale == 0 || !clock::names_timescale(published_.epoch, marked.timescale)) return false;
-  const clock::Reading by_counter = clock::reading_at(published_, now);
-  return synced_at(published_, published_.slew.anchor) && by_counter.status != Status::kSynced &&
-         marked.time > clock::synced_until(published_) && marked.time - by_counter.time <= by_counter.error;
+  return synced_at(published_, published_.slew.anchor) && !synced_at(published_, now) &&
+         marked.time > clock::synced_until(published_);
 }
 
 void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, Cause cause,
@@ -159,9 +176,14 @@ Nanos Statistics::most_passed(const clock::ClockModel& next) const {
 // A total cannot be taken back, so the share of a round that may hold a leap waits for an answer.
 void Statistics::book(Nanos total_before, const clock::ClockModel& next, Nanos elapsed) {
   const Nanos share = report_.outside_synced - total_before;
-  if (const auto time = host_time_at(next.slew.anchor)) {
+  const Nanos most = most_passed(next);
+  // The next round will have the new timescale's offset to UTC.
+  const bool awaits_utc = answered_ && utc_ && clock::names_timescale(answered_->epoch, utc_->timescale) &&
+                          !clock::names_timescale(answered_->epoch, next.epoch) &&
+                          !clock::names_timescale(published_.epoch, next.epoch);
+  if (const auto time = host_time_at(next.slew.anchor); time && !awaits_utc) {
     const Nanos booked = std::exchange(report_.booked_since_paired, {}) + elapsed;
-    const Nanos room = std::max(most_passed(next) - booked, Nanos::zero());
+    const Nanos room = most == kUnbounded ? Nanos{} : std::max(most - booked, Nanos::zero());
     report_.outside_synced += std::min(std::exchange(report_.unbooked, {}), room);
     answered_ = {next.epoch, *time};
   } else if (elapsed > kRecovery) {
@@ -180,33 +202,36 @@ bool Statistics::is_answered() const {
 void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
   const records::LastStanding& last = last_set_;
   const bool was_synced = last.synced_until != HostTime{};
-  const HostTime known_until = was_synced ? last.synced_until : last.time;
-  HostTime left = std::min(known_until, now);
   ever_synced_ = ever_synced_ || was_synced;
   const bool same_timescale = clock::names_timescale(last.epoch, next.epoch);
   if (!same_timescale) {
-    // Nothing ties the two timescales, so the last report is taken to be of just now.
+    // Until UTC ties the two timescales, the last report is taken to be of just now.
     follow_epoch(now - last.time);
-    left = now;
+    if (ever_synced_) report_.unbooked = kUnbounded / 2;  // Whatever that then shows.
   } else if (ever_synced_ && answered_ && !is_answered()) {
     // `now` is only a guess, and may be far behind. What the counter has seen beyond it waits for an answer.
-    const HostTime counted_until = std::max(known_until, now);
+    const HostTime counted_until = std::max(last.time, now);
     const HostTime by_counter = report_.paired_host + (next.slew.anchor - report_.paired_counter);
     report_.booked_since_paired += counted_until - last.time;
     report_.unbooked += std::max(by_counter - counted_until, Nanos::zero());
   }
-  if (ever_synced_ && known_until != HostTime{}) report_.outside_synced += now - left;
+  // The loss may have come at any moment since the last round.
+  const HostTime left = same_timescale ? std::min(last.time, now) : now;
+  if (ever_synced_ && (was_synced || last.time != HostTime{})) report_.outside_synced += now - left;
+  if (ever_synced_) note_error(kUnbounded, {});
   if (!was_synced) return;
+  const bool had_lapsed = same_timescale && last.synced_until < now;
   // The operator who finishes an upgrade from 0.5.0 ends that page, which is as planned as a marker.
-  const bool planned = left >= now && inherited_ && inherited_->consent_keeper != inherited_->agent_id;
+  const bool planned = !had_lapsed && inherited_ && inherited_->consent_keeper != inherited_->agent_id;
   if (planned) since_marker_ = {};
-  const Cause unplanned = left < now ? Cause::kAgentDown : Cause::kLostPage;
-  begin_dropout(planned ? Cause::kMarker : unplanned, same_timescale ? std::min(last.time, now) : now);
+  const Cause unplanned = had_lapsed ? Cause::kAgentDown : Cause::kLostPage;
+  begin_dropout(planned ? Cause::kMarker : unplanned, left);
 }
 
 void Statistics::count_round(const clock::ClockModel& before, clock::ClockModel next,
                              const records::SyncReport& diagnostics, Circumstances circumstances) {
   circumstances.handed_over |= inherits_a_handover();
+  next = in_readers_hands(before, next, circumstances);
   const RawTime now = next.slew.anchor;
   const clock::Reading aged = clock::reading_at(before, now);
   next.ceiling = std::min(next.ceiling, best_status(aged, circumstances));
@@ -222,9 +247,7 @@ void Statistics::count_round(const clock::ClockModel& before, clock::ClockModel 
 
   const Nanos total_before = report_.outside_synced;
   const RawTime in_force = std::max(now, circumstances.in_force);
-  const bool renews = aged.status == Status::kSynced && synced_at(next, in_force);
-  follow_dropouts(renews ? clock::reading_at(before, in_force) : aged, is_synced, elapsed, cause,
-                  circumstances);
+  follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
   report_.unbooked += beyond_the_clock(now, elapsed, circumstances.disruption);
   book(total_before, next, elapsed);
   if (inherited_ && published_.ceiling == Status::kUnsynced && fresh.status != Status::kUnsynced)
@@ -278,6 +301,20 @@ void Statistics::count_wrong_stretch(HostTime from, HostTime until) {
   report_.wrong = {report_.wrong.count + 1, from, until};
 }
 
+Statistics::Dating Statistics::dating() const {
+  return {report_.agent_id, utc_.value_or(UtcOffset{}), moved_since_utc_,
+          before_alarm_.value_or(BeforeAlarm{})};
+}
+
+void Statistics::inherit(const Dating& dating) {
+  if (!inherited_ || inherited_->agent_id != dating.agent_id || dating.utc == UtcOffset{}) return;
+  utc_ = dating.utc;
+  moved_since_utc_ = dating.moved_since_utc;
+  // A new page may have another counter.
+  if (dating.before_alarm != BeforeAlarm{} && published_.ceiling != Status::kUnsynced)
+    before_alarm_ = dating.before_alarm;
+}
+
 bool Statistics::wants_utc() const {
   constexpr std::uint64_t kRounds = 128;
   return ever_synced_ &&
@@ -289,8 +326,15 @@ bool Statistics::wants_utc() const {
 // by that.
 void Statistics::note_utc(const UtcOffset& utc) {
   if (!clock::names_timescale(published_.epoch, utc.timescale)) return;
-  if (utc_ && utc_->timescale != utc.timescale)
-    follow_epoch(std::min(utc_->offset - utc.offset - moved_since_utc_, Nanos::zero()));
+  const Nanos step = utc_.value_or(utc).offset - utc.offset;
+  if (utc_ && utc_->timescale != utc.timescale) {
+    follow_epoch(std::min(step - moved_since_utc_, Nanos::zero()));
+    if (answered_ && clock::names_timescale(answered_->epoch, utc_->timescale))
+      answered_ = {published_.epoch, answered_->time + step};
+  } else if (before_alarm_) {
+    report_.wrong.from += step;
+    report_.wrong.until += step;
+  }
   utc_ = utc;
   moved_since_utc_ = {};
 }
@@ -332,7 +376,7 @@ void Statistics::confirm() {
   const auto line = std::exchange(awaits_exchange_, std::nullopt);
   if (!line) return;
   const Nanos ahead = clock::aim_at({.target = *line}, report_.paired_counter) - confirmed_;
-  if (std::chrono::abs(ahead) <= kSyncedLimit + report_.round_trip / 2) {
+  if (std::chrono::abs(ahead) + report_.round_trip / 2 <= kSyncedLimit) {
     report_.unconfirmed[report_.dropouts % report_.unconfirmed.size()] = 1;
   } else if (unanswered_rounds_ > 0) {
     // A leap may have used up the margin at any moment since the round before the dropout.

@@ -37,6 +37,26 @@ class Statistics {
   struct UtcOffset {
     std::uint64_t timescale = 0;
     Nanos offset{};
+
+    friend bool operator==(const UtcOffset&, const UtcOffset&) = default;
+  };
+
+  // The start of a dropout across which the reference may have stepped.
+  struct BeforeAlarm {
+    RawTime counter{};
+    UtcOffset utc;
+
+    friend bool operator==(const BeforeAlarm&, const BeforeAlarm&) = default;
+  };
+
+  // What the next agent needs to carry the report's dates across a change of the reference.
+  struct Dating {
+    std::uint64_t agent_id = 0;
+    UtcOffset utc;  // Zeros stand for none.
+    Nanos moved_since_utc{};
+    BeforeAlarm before_alarm;
+
+    friend bool operator==(const Dating&, const Dating&) = default;
   };
 
   // `earlier` is the last report of an agent whose page this one has taken over. Its counts go on, so a
@@ -64,18 +84,14 @@ class Statistics {
   // now and then, before a round is counted.
   [[nodiscard]] bool wants_utc() const;
   void note_utc(const UtcOffset& utc);
+  [[nodiscard]] Dating dating() const;
+  void inherit(const Dating& dating);
 
  private:
   // At the last round that had an answer.
   struct Answered {
     std::uint64_t epoch = 0;
     HostTime time{};  // By its exchange.
-  };
-
-  // The start of a dropout across which the reference may have stepped.
-  struct BeforeAlarm {
-    RawTime counter{};
-    UtcOffset utc;
   };
 
   [[nodiscard]] records::Cause cause_of_dropout(const records::SyncReport& diagnostics,

@@ -69,6 +69,8 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publ
       machine_(options.sync, statistics_.report().discards),
       consents_(machine_.synchronizer()),
       exchanger_(writer.counter(), faults, statistics_.report().discards) {
+  if (const auto dating = region_->dating.read())
+    statistics_.inherit(std::bit_cast<Statistics::Dating>(*dating));
   statistics_.report().period = options.sync.period;
   if (const std::uint64_t counted = statistics_.report().disruptions; counted > writer.disruptions())
     disruptions_on_lost_pages_ = counted - writer.disruptions();
@@ -154,7 +156,8 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   circumstances_.reference_is_fine = round_.host.reference == records::ReferenceState::kFine;
   circumstances_.steering_limit_ppm = round_.host.steering_limit_ppm;
   if (const auto wrong = writer_.take_retracted()) statistics_.count_wrong_stretch(wrong->from, wrong->until);
-  if (statistics_.wants_utc() && link_->plugged_in()) {
+  // A dropout starts from the offset that held before its disruption.
+  if (round_.disruption == Disruption::kNone && statistics_.wants_utc() && link_->plugged_in()) {
     if (const auto translation = region_->translations.latest())
       statistics_.note_utc({translation->segment.timescale, translation->segment.offset});
   }
@@ -219,6 +222,9 @@ void TimingLoop::write_report(const records::GuestReport& report) {
   }
   const auto checksummed = transport::Snapshot<records::GuestReport>::of(report);
   EvidenceKeeper::keep_boot(EvidenceKeeper::Area(writer_.agent_area()), report.first_agent_id);
+  const auto dating = transport::Snapshot<transport::DatingWords>::of(
+      std::bit_cast<transport::DatingWords>(statistics_.dating()));
+  if (region_->dating.checksum() != dating.checksum) region_->dating.store(dating);
   region_->report.store(checksummed);
   report_checksum_ = checksummed.checksum;
 }

@@ -71,6 +71,8 @@ struct HostConsent {
   std::uint64_t epoch = 0;
 };
 
+using DatingWords = std::array<std::uint64_t, 7>;
+
 // What only one guest and the host map.
 struct GuestRegion {
   static constexpr std::uint64_t kMagic = 0x54'53'45'47'4D'54'4F'43;  // "COTMGEST"
@@ -88,6 +90,7 @@ struct GuestRegion {
   std::atomic<std::int64_t> unserved_since_ns;
   Checksummed<HostConsent> consent;  // With HostStatus::consented_timescale. The agent clears both.
   alignas(128) std::array<std::byte, 384> bequest;  // A clock::Bequest, from the agent to the next.
+  Checksummed<DatingWords> dating;                  // Likewise, a Statistics::Dating.
   // Of the lane's Delay_Req and its Sync.
   alignas(1024) Stream to_host;
   alignas(512) Stream to_guest;

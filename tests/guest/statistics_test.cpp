@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "clock/epoch.h"
-#include "support/known_bug.h"
 
 namespace cotime::guest {
 namespace {
@@ -19,6 +18,11 @@ using records::Cause;
 ClockModel model_at(Nanos start, Status ceiling = Status::kSynced, Nanos offset = 0s) {
   const clock::Line line{RawTime{start}, HostTime{start + offset}, {Rate::kOne}};
   return {.target = line, .slew = line, .bound = {500ns, {Rate::kOne / 1'000'000}}, .ceiling = ceiling};
+}
+
+ClockModel on_timescale(std::uint64_t timescale, ClockModel model) {
+  model.epoch = timescale;
+  return model;
 }
 
 double ms(Nanos span) { return std::chrono::duration<double, std::milli>(span).count(); }
@@ -46,6 +50,12 @@ class StatisticsTest : public testing::Test {
   void answered(const ClockModel& next, const Statistics::Circumstances& circumstances = {}) {
     exchange(next.target.anchor, next.target.time);
     unanswered(next, circumstances);
+  }
+
+  void restart() {
+    const Statistics::Dating dating = statistics.dating();
+    statistics = Statistics{report.agent_id + 1, report, model};
+    statistics.inherit(dating);
   }
 
   void expect_only(Cause cause) {
@@ -118,13 +128,77 @@ TEST_F(StatisticsTest, TheNextAgentEndsADropoutWhoseEndTheLastHadOnlyPublished) 
 
 // The margin ended after half a second, and the next agent comes after ten.
 TEST_F(StatisticsTest, ADropoutWithALostPageAndANewTimescaleKeepsItsStart) {
+  statistics.note_utc({0, 1000h});
   answered(model_at(100ms));
-  Statistics heir{2, report, {}};
-  ClockModel next = model_at(10s, Status::kSynced, 1h);
-  next.epoch = 1;
-  heir.count_round({}, next, diagnostics, {});
-  ASSERT_EQ(heir.report().dropouts, 1U);
-  known_bug("new-timescale-shortens-a-lost-pages-dropout", heir.report().history.numbered(1).length > 9s);
+  model = {};
+  restart();
+  answered(on_timescale(1, model_at(10s, Status::kHoldover, 1h)));
+  statistics.note_utc({1, 999h});
+  answered(on_timescale(1, model_at(10100ms, Status::kSynced, 1h)));
+  ASSERT_EQ(report.dropouts, 1U);
+  EXPECT_EQ(report.history.numbered(1).length, 10s);
+  EXPECT_NEAR(ms(report.outside_synced), 10'000, 1);
+  EXPECT_EQ(report.widest_recent_error, kUnbounded);
+}
+
+TEST_F(StatisticsTest, NorIsAStepOfTheReferencePartOfADropoutThatAnotherAgentEnds) {
+  statistics.note_utc({0, 1000s});
+  restart();
+  unanswered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kAlarm});
+  restart();
+  statistics.note_utc({0, 1000s - 900ms});
+  answered(model_at(2s, Status::kSynced, 900ms));
+  EXPECT_NEAR(ms(report.history.numbered(1).length), 2000, 1);
+}
+
+TEST_F(StatisticsTest, AStepOfTheReferenceLeavesAWrongStretchBesideItsDropout) {
+  statistics.note_utc({0, 1000s});
+  statistics.count_wrong_stretch(HostTime{}, HostTime{100ms});
+  unanswered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kAlarm});
+  statistics.note_utc({0, 999s});
+  answered(model_at(2s, Status::kSynced, 1s));
+  EXPECT_EQ(report.wrong.from, report.history.numbered(1).began);
+}
+
+TEST_F(StatisticsTest, AJumpOnTheWayToAnotherTimescaleIsNoTimeOutside) {
+  for (const bool has_utc : {false, true}) {
+    statistics = Statistics{1, {}, model = {}};
+    report.period = 100ms;
+    answered(model_at(0s));
+    if (has_utc) statistics.note_utc({0, 1000h});
+    model = model_at(24h, Status::kHoldover, -24h);
+    unanswered(model_at(24h, Status::kHoldover, -24h), {.disruption = Disruption::kMarker});
+    answered(on_timescale(1, model_at(24h + 100ms, Status::kHoldover, 500ms - 23h)));
+    if (has_utc) statistics.note_utc({1, 999h});
+    answered(on_timescale(1, model_at(24h + 200ms, Status::kSynced, 500ms - 23h)));
+    EXPECT_NEAR(ms(report.outside_synced), has_utc ? 700 : 200, 1);
+  }
+}
+
+TEST_F(StatisticsTest, ADropoutBeginsWhenTheModelThatReadersHadRunsOut) {
+  const Statistics before = statistics;
+  for (const Nanos in_force : {0s, 3s}) {
+    statistics = before;
+    model = model_at(0s);
+    answered(model_at(300ms), {.dropped = in_force == 0s, .in_force = RawTime{in_force}});
+    if (in_force == 0s) model = model_at(0s);
+    answered(model_at(3100ms));
+    ASSERT_EQ(report.dropouts, 1U);
+    EXPECT_NEAR(ms(report.history.numbered(1).began.time_since_epoch()), 500, 1);
+    EXPECT_NEAR(ms(report.outside_synced), 2600, 2);
+  }
+}
+
+TEST_F(StatisticsTest, AFrozenPauseDoesNotExcuseTheDropoutBeforeIt) {
+  answered(on_timescale(1, model_at(100ms)));
+  unanswered(on_timescale(1, model_at(6s, Status::kHoldover)),
+             {.disruption = Disruption::kMarker, .marked = {1, HostTime{7s}}});
+  expect_only(Cause::kAgentHeldUp);
+}
+
+TEST_F(StatisticsTest, AnExchangeThatMerelyCannotRefuteTheOldLineConfirmsNothing) {
+  answered(model_at(3s, Status::kSynced, 1100ns));
+  EXPECT_NEAR(report.unconfirmed[1], 501, 1);
 }
 
 TEST_F(StatisticsTest, OnlyAnExchangeThatFindsTheOldLineRightConfirmsTheTimeBeforeADropout) {
@@ -203,7 +277,7 @@ TEST_F(StatisticsTest, CountsALostPageThoughTheAgentRestartsBeforeItHasAClock) {
   };
   for (const int starts : {1, 2, 3}) {
     EXPECT_EQ(dropouts_after(starts), 1U);
-    EXPECT_NEAR(ms(report.outside_synced), 7500, 3);
+    EXPECT_NEAR(ms(report.outside_synced), 8000, 3);
   }
 }
 
@@ -222,7 +296,7 @@ TEST_F(StatisticsTest, BooksTheGapOfALostPageThoughTheNewClockStartsBehindOrTheC
         if (restarts) statistics = Statistics{4, report, model};
         answered(model_at(9s + leap, Status::kSynced, -leap));
         EXPECT_EQ(report.dropouts, 1U);
-        EXPECT_NEAR(ms(report.outside_synced), 8500, 3);
+        EXPECT_NEAR(ms(report.outside_synced), 9000, 3);
       }
     }
   }
