@@ -9,7 +9,9 @@
 #include "base/errors.h"
 #include "control/control.h"
 #include "events/files.h"
+#include "monitor/orphan_note.h"
 #include "platform/detached.h"
+#include "vm/launch_record.h"
 
 namespace cotime::cli {
 namespace {
@@ -86,9 +88,11 @@ Logs::Logs(const Command& command, const Subject& subject, const fs::path& state
   }
 }
 
-events::History Logs::read(const std::string& guest, const events::Question& question) const {
+events::History Logs::read(const std::string& guest, events::Question question) const {
   if (!is_host && !guest.empty())
     throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
+  question.has_orphans =
+      !regions.empty() && (monitor::has_orphans(regions) || !vm::launched_without_region(regions).empty());
   return from_disk([*this, guest, question] {
     return is_host ? host_history(folder, regions, guest, question)
                    : guest_history(folder, agents_name, question);

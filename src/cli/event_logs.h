@@ -14,7 +14,7 @@ struct Logs {
   Logs(const Command& command, const Subject& subject, const std::filesystem::path& state);
 
   // Like the constructor, it throws if the disk does not answer.
-  [[nodiscard]] events::History read(const std::string& guest, const events::Question& question) const;
+  [[nodiscard]] events::History read(const std::string& guest, events::Question question) const;
   [[nodiscard]] events::History read_utc(const events::Question& question) const;
   // Throws if only the regions speak for a host.
   void require_found() const;

@@ -5,11 +5,13 @@
 namespace cotime::events {
 
 std::vector<Stretch> await_record(const std::filesystem::path& file, const Question& question,
-                                  const std::function<Sighting()>& look) {
+                                  const std::function<Sighting()>& look, Nanos guest_came) {
   if (!question.names_a_period()) return {};
   const Nanos end = question.window().until;
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds{20})) {
-    std::vector<Stretch> record = read_record(file, Moment::now([] { return records::Dated{}; }));
+    Moment now = Moment::now([] { return records::Dated{}; });
+    if (now.boot.id != 0) now.boot.guest_came = guest_came;
+    std::vector<Stretch> record = read_record(file, now);
     const std::size_t stored = record.size();
     const Nanos reached = record.empty() ? Nanos::min() : record.back().period.until;
     if (look && reached < end) {

@@ -19,6 +19,7 @@ struct Question {
   std::size_t last = SIZE_MAX;  // The most events to list.
   Nanos asked_at{};
   std::chrono::steady_clock::time_point patient_until = std::chrono::steady_clock::now() + kLongestLag;
+  bool has_orphans = false;  // The host has guests that its regions do not show.
 
   // Otherwise it asks only for the log's last lines.
   [[nodiscard]] bool names_a_period() const { return period != Period{}; }
@@ -49,6 +50,7 @@ struct History {
 // A record is some seconds behind. This waits for one that still grows to reach the period's end, unless a
 // `look` at the guest shows that nothing has changed since.
 [[nodiscard]] std::vector<Stretch> await_record(const std::filesystem::path& file, const Question& question,
-                                                const std::function<Sighting()>& look = {});
+                                                const std::function<Sighting()>& look = {},
+                                                Nanos guest_came = {});
 
 }  // namespace cotime::events

@@ -9,6 +9,7 @@
 #include "events/history.h"
 #include "events/ledger.h"
 #include "events/roll.h"
+#include "platform/file_facts.h"
 #include "regions/regions.h"
 
 namespace cotime::events {
@@ -27,8 +28,8 @@ Look look_into(const fs::path& region) try {
   return {};  // It has no region that can be read, so its log is all there is.
 }
 
-std::vector<Incident> incidents_of(const fs::path& log, const fs::path& region, std::size_t last,
-                                   Nanos since) {
+std::vector<Incident> incidents_of(const fs::path& log, const fs::path& region, std::size_t last, Nanos since,
+                                   const Periods& proved) {
   std::vector<Incident> lines = read_incidents(log, last, since);
   const Look look = look_into(region);
   std::vector<Fact> facts = Watch().observe(look);
@@ -37,13 +38,24 @@ std::vector<Incident> incidents_of(const fs::path& log, const fs::path& region, 
     // The daemon has watched the guest up to a boot that it has yet to log.
     if (fact.first_synced > look.now.utc - 2 * kLookPeriod) fact.outside_since = Nanos::min();
   }
-  if (!facts.empty()) std::ranges::move(lines_for(facts, lines), std::back_inserter(lines));
+  if (!facts.empty()) std::ranges::move(lines_for(facts, lines, proved), std::back_inserter(lines));
   std::vector<Incident> incidents = standing(lines);
   count_gaps(incidents);
   // A wrong stretch is measured by the wrong clock, so its length includes any leap.
   for (Incident& one : incidents) {
     if (!one.key.is_dropout && one.length && one.logged_utc >= one.began_utc)
       one.length = std::min(*one.length, clamped(Int128{one.logged_utc.count()} - one.began_utc.count()));
+  }
+  // A guest that has been reverted dates that from its snapshot, and so across the time that it has undone.
+  Nanos reached = Nanos::min();
+  for (Incident& one : incidents) {
+    if (!one.key.is_dropout || !one.length) continue;
+    const Nanos end = clamped(Int128{one.began_utc.count()} + one.length->count());
+    const Nanos earlier = std::exchange(reached, end);
+    const auto proof = last_proof_in(proved, {one.began_utc, end});
+    if (one.cause != name(records::Cause::kMarker) || !proof || *proof > end - 10 * kDatingError) continue;
+    one.began_utc = std::clamp(earlier, *proof, end);
+    one.length = end - one.began_utc;
   }
   return incidents;
 }
@@ -100,25 +112,40 @@ void add_claims(Claims& claims, const Incident& incident, Nanos until) {
                     incident.cause});
 }
 
+// A record may have begun after its log, which then shows that the guest had been here.
+Periods times_away(const std::vector<Stretch>& record, const std::vector<Incident>& incidents) {
+  Periods away;
+  for (const Stretch& stretch : record) {
+    if (stretch.kind != Stretch::Kind::kAway) continue;
+    const auto is_older = [&](const Incident& line) { return line.logged_utc < stretch.period.until; };
+    if (stretch.period.since != Nanos::min() || std::ranges::none_of(incidents, is_older))
+      away.push_back(stretch.period);
+  }
+  return merged(std::move(away));
+}
+
 struct GuestHistory {
   std::vector<json> events;
   Claims claims;
   Periods stays;
+  Periods away;
   Periods before_rolls;
   bool left_before_rolls = false;  // Or may have, and no daemon noticed at the time.
 };
 
 GuestHistory history_of(const std::string& guest, const fs::path& log, const fs::path& region,
                         const Question& question) {
-  const auto record = await_record(record_file(log), question, [&] { return look_into(region).sighting(); });
+  const auto record = await_record(
+      record_file(log), question, [&] { return look_into(region).sighting(); }, platform::birth_of(region));
   GuestHistory history{.claims = claims_of(record)};
   for (const Stretch& stretch : record) {
     if (stretch.kind <= Stretch::Kind::kUnproved && stretch.tag == 0)
       history.before_rolls.push_back(stretch.period);
   }
-  auto incidents =
-      incidents_of(log, region, question.names_a_period() ? SIZE_MAX : question.last, question.period.since);
-  if (lists_a_gap(incidents, question)) incidents = incidents_of(log, region, SIZE_MAX, Nanos::min());
+  const Periods proved = proved_in_last_pass(record);
+  auto incidents = incidents_of(log, region, question.names_a_period() ? SIZE_MAX : question.last,
+                                question.period.since, proved);
+  if (lists_a_gap(incidents, question)) incidents = incidents_of(log, region, SIZE_MAX, Nanos::min(), proved);
   std::error_code no_access;
   const bool has_left =
       !region.empty() && fs::symlink_status(region, no_access).type() == fs::file_type::not_found;
@@ -148,7 +175,9 @@ GuestHistory history_of(const std::string& guest, const fs::path& log, const fs:
                               std::ranges::none_of(record, [](const Stretch& one) {
                                 return one.kind == Stretch::Kind::kSynced && one.tag != 0;
                               });
-  history.stays = !region.empty() && !has_left ? Periods{Period{}} : stays_of(history.claims);
+  history.away = times_away(record, incidents);
+  history.stays =
+      without(!region.empty() && !has_left ? Periods{Period{}} : stays_of(history.claims), history.away);
   return history;
 }
 
@@ -184,7 +213,7 @@ void end_stays_at_a_break(std::vector<GuestHistory>& histories, const Periods& r
 
 // The regions show by themselves that nobody has come or gone since the daemon last wrote.
 std::vector<Stretch> await_roll(const fs::path& logs, const fs::path& regions, const Question& question) {
-  if (regions.empty()) return await_record(roll_file(logs), question);
+  if (regions.empty() || question.has_orphans) return await_record(roll_file(logs), question);
   return await_record(roll_file(logs), question, [&] {
     const Nanos now = utc_now();
     const std::size_t guests = regions::guest_names(regions).size();
@@ -218,6 +247,14 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
   end_stays_at_a_break(histories, before_rolls);
   for (std::size_t i = 0; i < guests.size(); ++i) {
     GuestHistory& history = histories[i];
+    // A guest brings its last dropouts along from its last host.
+    if (guest.empty() && without({question.period}, history.away).empty()) {
+      std::erase_if(history.events, [&](const json& event) {
+        const Nanos began{event.at("began_utc_ns").get<std::int64_t>()};
+        return !is_absence(event.at("cause").get<std::string>()) &&
+               (began <= question.period.until || overlaps(history.away, {began, began}));
+      });
+    }
     std::ranges::move(history.events, std::back_inserter(all.events));
     // The host is not asked about a guest that was away all the time, unless by its name.
     if (guest.empty() && !overlaps(history.stays, question.period)) continue;

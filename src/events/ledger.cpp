@@ -10,15 +10,17 @@ Nanos length_until(const Incident& incident, Nanos utc) {
   return std::max(monitor::saturating_difference(HostTime{utc}, HostTime{incident.began_utc}), Nanos::zero());
 }
 
-// As far as two looks can tell, between which the system clock may have been slewed.
+// Two looks may date one moment so far apart, since the system clock is slewed between them.
+constexpr Nanos kSlewed = std::chrono::milliseconds{100};
+
 bool start_together(const Incident& one, const Incident& other) {
-  constexpr Nanos kSlewed = std::chrono::milliseconds{100};
   return length_until(one, other.began_utc) + length_until(other, one.began_utc) < kSlewed;
 }
 
 class Ledger {
  public:
-  explicit Ledger(std::vector<Incident> standing) : known_(std::move(standing)) {
+  Ledger(std::vector<Incident> standing, const Periods& proved)
+      : known_(std::move(standing)), proved_(proved) {
     if (known_.size() > kOpenToChange) known_.erase(known_.begin(), known_.end() - kOpenToChange);
   }
 
@@ -49,9 +51,13 @@ class Ledger {
     if (known != nullptr && (known->cause == incident.cause || known->cause == kRegionDeleted) &&
         known->length == incident.length)
       return;
+    if (known != nullptr && known->is_open() && !is_absence(known->cause) && undoes(incident, *known)) {
+      known->length = length_until(*known, incident.logged_utc);
+      news_.push_back(*known);
+    }
     if (known != nullptr &&
         (!known->length || (known->cause == records::kUnseen && known->length == incident.length))) {
-      if (is_absence(known->cause)) withdraw_what_it_cut_short(*known);
+      if (is_absence(known->cause)) withdraw_what_it_cut_short(*known, incident);
       incident.key = known->key;
       *known = incident;
     } else {
@@ -107,13 +113,21 @@ class Ledger {
   }
 
   // An earlier repeat that had ended before the stop belongs to another history of the guest, and stays.
-  void withdraw_what_it_cut_short(const Incident& stop) {
+  void withdraw_what_it_cut_short(const Incident& stop, const Incident& told) {
     Incident::Key key = stop.key;
     --key.repeat;
     const auto part = std::ranges::find(known_, key, &Incident::key);
-    if (part == known_.end() || (part->length && part->length != length_until(*part, stop.began_utc))) return;
+    if (part == known_.end() || undoes(told, *part) ||
+        (part->length && part->length != length_until(*part, stop.began_utc)))
+      return;
     part->cause = kWithdrawn;
     news_.push_back(*part);
+  }
+
+  // A guest that is reverted to a snapshot knows nothing of the time since, in which it was SYNCED at first.
+  [[nodiscard]] bool undoes(const Incident& told, const Incident& known) const {
+    return is_planned(told.cause) && !is_planned(known.cause) &&
+           last_proof_in(proved_, {told.began_utc, known.began_utc});
   }
 
   // Of any repeat.
@@ -127,19 +141,29 @@ class Ledger {
   }
 
   std::vector<Incident> known_;  // Oldest first.
+  const Periods& proved_;
   std::vector<Incident> news_;
 };
 
 }  // namespace
 
-std::vector<Incident> lines_for(std::span<const Fact> facts, const std::vector<Incident>& lines) {
+std::optional<Nanos> last_proof_in(const Periods& proved, const Period& period) {
+  const auto after = std::ranges::upper_bound(proved, period.until, {}, &Period::until);
+  if (after == proved.begin()) return std::nullopt;
+  return Int128{after[-1].until.count()} - period.since.count() > kSlewed.count()
+             ? std::optional{after[-1].until}
+             : std::nullopt;
+}
+
+std::vector<Incident> lines_for(std::span<const Fact> facts, const std::vector<Incident>& lines,
+                                const Periods& proved) {
   // A line has the date of its fact. So the last one shows how far an earlier attempt got.
   const Nanos last_logged = lines.empty() ? Nanos::min() : lines.back().logged_utc;
   const auto reached =
       std::ranges::find(facts, last_logged, [](const Fact& fact) { return fact.incident.logged_utc; });
   if (reached != facts.end()) facts = {reached, facts.end()};
 
-  Ledger ledger(standing(lines));
+  Ledger ledger(standing(lines), proved);
   std::vector<Incident> news;
   for (const Fact& fact : facts) {
     // One with no date may have been ended since.

@@ -14,7 +14,10 @@ namespace cotime::events {
 
 // The lines to append to `lines`, the end of the log. Facts that it already has give none, so a daemon may
 // try again whatever it, or the one before it, may have failed to write.
-[[nodiscard]] std::vector<Incident> lines_for(std::span<const Fact> facts,
-                                              const std::vector<Incident>& lines);
+[[nodiscard]] std::vector<Incident> lines_for(std::span<const Fact> facts, const std::vector<Incident>& lines,
+                                              const Periods& proved = {});
+
+// When the last of the `proved` times ends, if that is well inside the period.
+[[nodiscard]] std::optional<Nanos> last_proof_in(const Periods& proved, const Period& period);
 
 }  // namespace cotime::events

@@ -48,6 +48,7 @@ constexpr Nanos kDatingError = std::chrono::milliseconds{1};
 struct Boot {
   std::uint64_t id = 0;  // Of the boot and the time namespace. 0 if it is not known.
   Nanos utc{};
+  Nanos guest_came{};  // In this boot. 0 if it is not known.
 
   [[nodiscard]] static std::uint64_t own_id();
 };

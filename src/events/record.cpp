@@ -256,17 +256,32 @@ std::optional<Stretch> take_look(std::vector<Stretch>& stretches) {
   return is_sane(look.period.since) && is_sane(look.period.until) ? std::optional{look} : std::nullopt;
 }
 
+// Only if the guest is new, or was seen to leave. The next report is still compared with the last stretch.
+void add_arrival(std::vector<Stretch>& stretches, Nanos utc) {
+  const std::optional<Stretch> look = take_look(stretches);
+  const Stretch away{{look ? look->period.until + 1ns : Nanos::min(), utc}, Stretch::Kind::kAway};
+  if ((look ? look->counts.run == 0 : stretches.empty()) && !away.period.is_empty())
+    stretches.insert(stretches.end() - (stretches.empty() ? 0 : 1), away);
+  if (look) stretches.push_back(*look);
+}
+
 bool is_of_boot(const std::optional<Stretch>& look, const Boot& boot) {
   return look && boot.id != 0 && look->counts.run == boot.id;
 }
 
-// From one boot to another, only a step back to before the last look shows.
+// From one boot to another, only a step shows by which the guest came before the last look.
 bool add_any_step(std::vector<Stretch>& stretches, const Stretch& look, Nanos utc, const Boot& boot) {
   const Nanos then = look.period.until;
-  const Nanos step = boot.id == look.counts.run ? boot.utc - look.offset : std::min(utc - then, Nanos{});
+  const bool same_boot = boot.id == look.counts.run;
+  // The look that saw a guest leave names no boot, and may be later than its next region.
+  const bool rebooted = std::chrono::abs(boot.utc - look.offset) > kLeastStep;
+  const Nanos came =
+      boot.guest_came == Nanos{} || !rebooted ? utc : std::min(utc, std::max(boot.utc, boot.guest_came));
+  const Nanos step = same_boot ? boot.utc - look.offset : std::min(came - then, Nanos{});
   if (std::chrono::abs(step) <= kLeastStep) return false;
-  add_note(stretches, {then, clamped(Int128{utc.count()} - step.count())}, Stretch::Kind::kPassEnds,
-           Reason::kNone, static_cast<std::uint32_t>((then - look.offset) / 1s + 1));
+  add_note(stretches, {then, same_boot ? clamped(Int128{utc.count()} - step.count()) : then},
+           Stretch::Kind::kPassEnds, Reason::kNone,
+           static_cast<std::uint32_t>((then - look.offset) / 1s + 1));
   add_note(stretches, {clamped(Int128{then.count()} + step.count()), utc}, Stretch::Kind::kPassBegins);
   return true;
 }
@@ -308,23 +323,35 @@ fs::path older_record(const fs::path& file) {
 
 std::optional<Stretch> stretch_in(const Slot& slot) {
   const auto stretch = slot.value();
-  const bool sound = stretch && stretch->kind <= Stretch::Kind::kRoll &&
+  const bool sound = stretch && stretch->kind <= Stretch::Kind::kAway &&
                      is_sane(stretch->reached.time_since_epoch()) && is_sane(stretch->offset);
   return sound ? stretch : std::nullopt;
+}
+
+// On disk the kLook comes before the last stretch, from which release 0.6.0 can then go on. This undoes that.
+void put_look_last(std::vector<Stretch>& stretches) {
+  if (stretches.size() > 1 && stretches.end()[-2].kind == Stretch::Kind::kLook)
+    std::swap(stretches.end()[-2], stretches.back());
 }
 
 void extend_file(const fs::path& path, const std::vector<Sighting>& sightings) {
   platform::Descriptor file = open_log_file(path, O_RDWR);
   off_t place = platform::facts_of(file).st_size / kSlot * kSlot;
   std::vector<Stretch> stretches;
-  for (Slot slot; place > 0 && (stretches.empty() || stretches.front().kind == Stretch::Kind::kLook);
-       place -= kSlot) {
+  for (Slot slot; place > 0 && stretches.size() < 2; place -= kSlot) {
     const auto last =
         ::pread(file.get(), &slot, kSlot, place - kSlot) == kSlot ? stretch_in(slot) : std::nullopt;
     if (!last) break;
     stretches.insert(stretches.begin(), *last);
   }
+  put_look_last(stretches);
+  if (stretches.size() > 1 && stretches.back().kind != Stretch::Kind::kLook) {
+    stretches.erase(stretches.begin());
+    place += kSlot;
+  }
   for (const Sighting& sighting : sightings) extend(stretches, sighting);
+  if (stretches.size() > 1 && stretches.back().kind == Stretch::Kind::kLook)
+    std::swap(stretches.end()[-2], stretches.back());
 
   if (place >= kLargestRecord) {
     fs::rename(path, older_record(path));
@@ -369,6 +396,7 @@ bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& a
     const bool proves_any = of.account && of.account->confirmed > of.account->synced_from;
     return std::tuple{proves_any,
                       of.has_left,
+                      of.is_arrival,
                       counts.run,
                       counts.wrong_stretches,
                       of.outside,
@@ -383,6 +411,7 @@ bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& a
 
 void extend(std::vector<Stretch>& stretches, const Sighting& sighting) {
   if (sighting.roll) return add_roll(stretches, *sighting.roll);
+  if (sighting.is_arrival) return add_arrival(stretches, sighting.utc);
   std::optional<Stretch> look = take_look(stretches);
   const bool has_passes = is_of_boot(look, sighting.boot);
   if (sighting.boot.id != 0) look = next_look(stretches, look, sighting);
@@ -417,7 +446,9 @@ std::vector<Stretch> read_record(const fs::path& file, const Moment& now) {
       if (const auto stretch = stretch_in(slot)) stretches.push_back(*stretch);
     }
   }
-  if (const auto look = take_look(stretches); look && is_of_boot(look, now.boot))
+  put_look_last(stretches);
+  if (const auto look = take_look(stretches);
+      look && (is_of_boot(look, now.boot) || now.boot.guest_came != Nanos{}))
     add_any_step(stretches, *look, now.utc, now.boot);
   std::erase_if(stretches, [](const Stretch& stretch) { return stretch.kind == Stretch::Kind::kLook; });
   return stretches;

@@ -60,6 +60,7 @@ struct Stretch {
             // at the first of the looks that have proved nothing, for which `reached` and `tag` give the
             // reference and its timescale.
     kRoll,
+    kAway,  // The guest was not on this host, whatever its reports have since told of that time.
   };
 
   Period period{{}, {}};
@@ -112,6 +113,7 @@ struct Sighting {
   records::Dated reference;  // Also where there is no account.
   bool has_left = false;     // So no later step of the system clock is in its time.
   std::optional<Roll> roll;  // In place of all that, for a look at the whole host.
+  bool is_arrival = false;   // Likewise, for a guest whose region was not yet there at `utc`.
 };
 
 // Whether a record would be the same without `one`, if it got the two on either side.
@@ -129,7 +131,7 @@ void extend(std::vector<Stretch>& stretches, const Sighting& sighting);
 void extend_record(const std::filesystem::path& file, const std::vector<Sighting>& sightings);
 
 // Oldest first, without the damaged ones and the kLook. A step of the system clock between that and `now` is
-// added, if they are of one boot. Throws if a file is unreadable.
+// added, if they are of one boot, or `now` says when the guest came. Throws if a file is unreadable.
 [[nodiscard]] std::vector<Stretch> read_record(const std::filesystem::path& file, const Moment& now = {});
 
 }  // namespace cotime::events

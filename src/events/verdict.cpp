@@ -53,6 +53,7 @@ std::vector<Pass> passes_of(const std::vector<Stretch>& record) {
                               Rank::kWrong,  Rank::kDoubted, Rank::kUnproved};
   std::vector<Pass> passes(1);
   for (const Stretch& stretch : record) {
+    if (stretch.kind == Stretch::Kind::kAway) continue;
     // The guest may have run before its record began.
     if (stretch.kind == Stretch::Kind::kPassEnds && passes.size() == 1)
       passes[0].span.take_in({clamped(Int128{stretch.period.since.count()} - Nanos{stretch.tag * 1s}.count()),
@@ -108,6 +109,13 @@ Claims claims_of(const std::vector<Stretch>& record) {
     std::ranges::move(pass.claims, std::back_inserter(claims));
   }
   return claims;
+}
+
+Periods proved_in_last_pass(const std::vector<Stretch>& record) {
+  const std::vector<Pass> passes = passes_of(record);
+  return without(
+      periods_where(passes.back().claims, [](const Claim& claim) { return claim.rank == Rank::kSynced; }),
+      shown_twice(passes));
 }
 
 std::string_view name(Verdict verdict) {

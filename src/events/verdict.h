@@ -35,6 +35,9 @@ using Claims = std::vector<Claim>;
 // A time that the system clock showed more than once is good only if each pass proves it.
 [[nodiscard]] Claims claims_of(const std::vector<Stretch>& record);
 
+// When the guest was SYNCED, since the last step of the system clock.
+[[nodiscard]] Periods proved_in_last_pass(const std::vector<Stretch>& record);
+
 // The worst of several is the greatest.
 enum class Verdict : std::uint8_t { kGood, kUnknown, kBad };
 [[nodiscard]] std::string_view name(Verdict verdict);

@@ -101,9 +101,13 @@ std::vector<Fact> Watch::observe(const Look& look) {
   const GuestReport* const report = report_in(look);
   if (report == nullptr) return {};
   if (last_synced_ && last_synced_->next.boot != report->first_agent_id) end_synced(kGuestRebooted);
-  last_synced_.reset();
+  const bool was_synced = std::exchange(last_synced_, std::nullopt).has_value();
 
   copy(*report, look.now);
+  // The agent needs another round to take a step of the reference out of a wrong stretch's date.
+  if (was_synced && report->error == kUnbounded &&
+      report->history.numbered(report->dropouts).cause == records::Cause::kReferenceBroke)
+    std::erase_if(facts_, [](const Fact& fact) { return !fact.incident.key.is_dropout; });
   const Incident::Key next = next_dropout(*report);
   if (look.condition.may_be_synced()) {
     const std::optional<Nanos> since = first_synced(*report, look.now);

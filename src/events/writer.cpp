@@ -36,9 +36,14 @@ void Writer::add(const std::string& guest, nlohmann::json event) {
 
 void Writer::add_sighting(const std::string& guest, Sighting sighting) {
   if (!sighting.account && sighting.reference.timescale == 0 && !sighting.roll && !sighting.has_left &&
-      sighting.outside == Reason::kNone)
+      !sighting.is_arrival && sighting.outside == Reason::kNone)
     return;
   std::vector<Sighting>& waiting = waiting_.sightings[guest];
+  // A second step of the system clock could hide this one from the next writer.
+  if (sighting.boot.id != 0 &&
+      std::chrono::abs(std::exchange(booted_, sighting.boot.utc).value_or(sighting.boot.utc) -
+                       sighting.boot.utc) > 100ms)
+    sightings_due_ = {};
   waiting.push_back(std::move(sighting));
   if (waiting.size() <= kMostSightings) return;
   // The oldest stays, since a later one accounts only for the time since one that the record has.

@@ -75,6 +75,7 @@ class Writer {
   std::chrono::steady_clock::time_point resting_until_;
   std::chrono::steady_clock::time_point sightings_due_;
   bool failing_ = false;
+  std::optional<Nanos> booted_;  // By the last sighting.
 };
 
 }  // namespace cotime::events

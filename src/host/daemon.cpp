@@ -156,7 +156,8 @@ void run_daemon(const Options& options) {
       .report = [&] { return responders.report(); },
       .translation = [&] { return responders.system_clock().translation(); },
       .utc_dropouts = [&] { return responders.system_clock().utc_dropouts(); },
-      .found = found};
+      .found = found,
+      .may_have_more = [&] { return orphans.may_have_more(); }};
   const auto services = start_services(context);
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");

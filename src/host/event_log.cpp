@@ -13,6 +13,7 @@
 #include "events/handover.h"
 #include "events/ledger.h"
 #include "events/roll.h"
+#include "events/verdict.h"
 #include "platform/detached.h"
 #include "platform/file_facts.h"
 #include "platform/held_folder.h"
@@ -36,13 +37,16 @@ void log_facts(const fs::path& log, const events::Writer::Texts& entries) {
     if (auto fact = events::fact_in(nlohmann::json::parse(entry))) facts.push_back(std::move(*fact));
   }
   std::optional<std::vector<events::Incident>> logged;
+  events::Periods proved;
   try {
     logged = events::read_incidents(log, 0);
+    proved = proved_in_last_pass(events::read_record(events::record_file(log)));
   } catch (const std::runtime_error&) {
-    logged.reset();  // If it can still be written, it at worst gets again what it has already.
+    proved.clear();  // If it can still be written, it at worst gets again what it has already.
   }
   std::vector<std::string> lines;
-  for (const auto& incident : events::lines_for(facts, logged.value_or(std::vector<events::Incident>{}))) {
+  for (const auto& incident :
+       events::lines_for(facts, logged.value_or(std::vector<events::Incident>{}), proved)) {
     nlohmann::json line = describe(incident);
     line["logged_utc_ns"] = incident.logged_utc.count();
     lines.push_back(line.dump());
@@ -179,11 +183,13 @@ class EventLog final : public Service {
     lock.unlock();
     std::vector<GuestView> before = std::exchange(guests_, context_.monitored());
     add_regions(before, std::move(joined));
+    note_arrivals(before);
     call_roll(before);
     if (looks_ == 0 || !std::ranges::equal(before, guests_, {}, &GuestView::region, &GuestView::region))
       follow_guests(before);
     for (const GuestView& guest : guests_) {
-      const auto look = events::Look::at(guest.region->as<transport::GuestRegion>());
+      auto look = events::Look::at(guest.region->as<transport::GuestRegion>());
+      look.now.boot.guest_came = arrivals_[guest.name];
       events::Watch& watch = watches_[guest.name];
       log(guest.name, guest.deleted ? watch.observe_deleted(look) : watch.observe(look));
       writer_.add_sighting(guest.name, look.sighting(guest.deleted));
@@ -193,14 +199,26 @@ class EventLog final : public Service {
     handover_.keep(watches_, writer_);
   }
 
+  // A region may have been made a little before the look that missed it, or long before this daemon began.
+  void note_arrivals(std::vector<GuestView> since_last_look) {
+    const Nanos missed = utc_now() - (read_clock(CLOCK_BOOTTIME) - std::exchange(looked_, called_));
+    add_regions(since_last_look, guests_);
+    for (const GuestView& guest : since_last_look) {
+      if (guest.deleted || arrivals_.contains(guest.name)) continue;
+      const Nanos made = platform::birth_of(guest.region->path());
+      arrivals_[guest.name] = made;
+      const bool is_dated = looks_ == 0 || made != Nanos{};
+      writer_.add_sighting(guest.name,
+                           {.utc = is_dated ? std::min(made, missed) : missed, .is_arrival = true});
+    }
+  }
+
   // `since_last_look` has all that were there at any time since then.
   void call_roll(const std::vector<GuestView>& since_last_look) {
     std::set<std::string_view> names;
     const auto count_with = [&](const std::vector<GuestView>& guests) {
-      for (const GuestView& guest : guests) {
-        if (!guest.deleted) names.insert(guest.name);
-      }
-      return names.size();
+      for (const GuestView& guest : guests) names.insert(guest.name);
+      return names.size() + (context_.may_have_more() ? 1 : 0);
     };
     const std::size_t present = count_with(guests_);
     const Nanos last_call = std::exchange(called_, read_clock(CLOCK_BOOTTIME));
@@ -274,6 +292,7 @@ class EventLog final : public Service {
     for (auto& [name, watch] : watches_) {
       if (!present.contains(name)) log(name, watch.found_gone(utc_now()));
     }
+    std::erase_if(arrivals_, [&](const auto& guest) { return !present.contains(guest.first); });
     std::erase_if(watches_, [&](const auto& watch) { return !present.contains(watch.first); });
   }
 
@@ -291,6 +310,8 @@ class EventLog final : public Service {
   std::vector<GuestView> joined_ = context_.guests();  // All that were there at any change since.
   std::uint64_t looks_ = 0;
   Nanos called_ = context_.found.at;  // The roll, by CLOCK_BOOTTIME.
+  Nanos looked_ = called_;            // The call before that.
+  std::map<std::string, Nanos> arrivals_;
   std::future<KeptLogs> tidying_;
   KeptLogs kept_;
   UtcDropouts utc_dropouts_;

@@ -6,6 +6,7 @@
 
 #include "monitor/heartbeat.h"
 #include "monitor/orphan_note.h"
+#include "platform/detached.h"
 #include "regions/regions.h"
 #include "transport/identity.h"
 #include "transport/layout.h"
@@ -33,21 +34,16 @@ std::set<std::string> names_of(const std::vector<GuestView>& views) {
   return names;
 }
 
-// At a VM's end the hook deletes its record first, and then its region. So the record is read once more.
-std::set<std::string> launched_without_region(const std::filesystem::path& regions) {
-  std::set<std::string> names;
-  for (const auto& [uuid, launch] : vm::launches_by_uuid({})) {
-    std::error_code no_folder;
-    // One with no guest's name is still being launched, or runs with a blank device.
-    if ((launch.guest.empty() && !launch.ran) || !launch.has_lost_region() ||
-        !std::filesystem::equivalent(launch.region.parent_path(), regions, no_folder))
-      continue;
-    const std::string file = launch.region.filename();
-    if (const auto again = vm::launch_of(uuid);
-        again && again->file() == launch.file() && file.starts_with(regions::kGuestPrefix))
-      names.insert(file.substr(regions::kGuestPrefix.size()));
-  }
-  return names;
+std::future<regions::Strays> start_search(const std::filesystem::path& regions) {
+  return platform::run_detached(
+      [regions] {
+        try {
+          return regions::find_strays(regions, regions::Record::kMend);
+        } catch (const std::runtime_error&) {
+          return regions::Strays{.may_be_more = true};
+        }
+      },
+      false);
 }
 
 // It stands for a region that is out of reach, and shows no agent.
@@ -62,6 +58,29 @@ std::shared_ptr<const platform::Mapping> blank_region() try {
 
 bool Orphans::Departed::runs_on() const { return unended || stranded || reports == kReportsOfAnOrphan; }
 
+// The first look at the guests should already know the answer.
+Orphans::Orphans(std::filesystem::path regions)
+    : regions_(std::move(regions)), search_(start_search(regions_)) {
+  static_cast<void>(platform::is_ready(search_, kLongestVisit / 2));
+}
+
+// True if there is a new answer.
+bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
+  const bool is_over = platform::is_ready(search_);
+  if (is_over) {
+    strays_ = search_.get();
+    next_search_ = now + kLookAtLaunches;
+  }
+  if (!search_.valid() && now >= next_search_ && (strays_.may_be_more || !strays_.guests.empty()))
+    search_ = start_search(regions_);
+  return is_over;
+}
+
+bool Orphans::may_have_more() const {
+  const std::scoped_lock lock(mutex_);
+  return strays_.may_be_more;
+}
+
 void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refused,
                      const std::set<std::string>& stranded) {
   const auto now = std::chrono::steady_clock::now();
@@ -75,10 +94,15 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
   for (const GuestView& view : std::exchange(present_, std::move(present))) {
     if (!names.contains(view.name)) depart(view);
   }
-  if (now < next_look_ && departed_.empty() && refused.empty()) return;
+  const bool has_searched = follow_search(now);
+  const std::uint64_t launches = platform::imprint_of(platform::facts_of(vm::Places{}.running()));
+  if (std::exchange(launches_, launches) == launches && now < next_look_ && departed_.empty() &&
+      refused.empty() && !has_searched)
+    return;
   next_look_ = now + kLookAtLaunches;
 
-  std::set<std::string> unended = launched_without_region(regions_);
+  std::set<std::string> unended = vm::launched_without_region(regions_);
+  unended.insert(strays_.guests.begin(), strays_.guests.end());
   unended.merge(refused);
   for (Departed& guest : departed_) {
     guest.unended = unended.erase(guest.view.name) > 0;
@@ -103,6 +127,7 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
   for (const Departed& guest : departed_) {
     if (guest.runs_on()) orphans.insert(guest.view.name);
   }
+  if (strays_.may_be_more) orphans.insert("?");
   if (orphans != noted_ && monitor::note_orphans(regions_, orphans)) noted_ = orphans;
 }
 

@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <future>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -13,12 +14,13 @@
 #include <vector>
 
 #include "host/service.h"
+#include "regions/predecessors.h"
 
 namespace cotime::host {
 
 class Orphans {
  public:
-  explicit Orphans(std::filesystem::path regions) : regions_(std::move(regions)) {}
+  explicit Orphans(std::filesystem::path regions);
 
   // On the main thread, several times a second.
   void follow(std::vector<GuestView> present, std::set<std::string> refused,
@@ -26,6 +28,9 @@ class Orphans {
 
   // For any thread: those guests, and the orphans that have other names.
   [[nodiscard]] std::vector<GuestView> added_to(std::vector<GuestView> present) const;
+  // Also for any thread. True if a region was lost before this daemon's time, and it cannot tell who has
+  // that.
+  [[nodiscard]] bool may_have_more() const;
 
  private:
   struct Departed {
@@ -41,7 +46,13 @@ class Orphans {
     [[nodiscard]] bool runs_on() const;
   };
 
+  bool follow_search(std::chrono::steady_clock::time_point now);
+
   std::filesystem::path regions_;
+  std::future<regions::Strays> search_;
+  std::chrono::steady_clock::time_point next_search_;
+  regions::Strays strays_{.may_be_more = regions::has_lost_a_region(regions_)};
+  std::uint64_t launches_ = 0;  // The imprint of their folder.
   std::chrono::steady_clock::time_point next_look_;
   std::vector<GuestView> present_;
   mutable std::mutex mutex_;

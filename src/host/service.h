@@ -52,6 +52,8 @@ struct ServiceContext {
   std::function<std::optional<records::Translation>()> translation;
   std::function<UtcDropouts()> utc_dropouts = [] { return UtcDropouts{}; };
   FoundAtStart found;
+  // Whether yet another guest may run on a lost region, out of the daemon's sight.
+  std::function<bool()> may_have_more = [] { return false; };
 };
 
 // It runs from its construction to its destruction.

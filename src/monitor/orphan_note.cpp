@@ -18,6 +18,8 @@ bool note_orphans(const std::filesystem::path& regions, const std::set<std::stri
   return false;
 }
 
+bool has_orphans(const std::filesystem::path& regions) { return exists(regions / kOrphanNote); }
+
 std::set<std::string> noted_orphans(const std::filesystem::path& regions) try {
   constexpr std::size_t kMostBytes = std::size_t{1} << 20U;
   const auto file = regions::open_entry(regions / kOrphanNote, platform::Access::kRead);

@@ -6,6 +6,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -52,6 +53,13 @@ namespace cotime::platform {
   facts.st_mtim = {cached.stx_mtime.tv_sec, cached.stx_mtime.tv_nsec};
   facts.st_ctim = {cached.stx_ctime.tv_sec, cached.stx_ctime.tv_nsec};
   return facts;
+}
+
+// By the system clock. 0 if that is not known.
+[[nodiscard]] inline std::chrono::nanoseconds birth_of(const std::filesystem::path& path) {
+  struct statx facts{};
+  ::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &facts);
+  return std::chrono::seconds{facts.stx_btime.tv_sec} + std::chrono::nanoseconds{facts.stx_btime.tv_nsec};
 }
 
 // Changes whenever the file does, and no copy or move keeps it. 0 if there is no file.

@@ -37,16 +37,12 @@ bool is_containers_own(const fs::path& folder) {
   while (top.has_relative_path() &&
          (id_of(top).first == 0 || id_of(top).first == id_of(top.parent_path()).first))
     top = top.parent_path();
-  struct statx facts{};
   struct statfs system{};
-  if (::statx(AT_FDCWD, top.c_str(), 0, STATX_BTIME | STATX_INO, &facts) != 0 ||
-      ::statfs(top.c_str(), &system) != 0)
-    return false;
+  ::statfs(top.c_str(), &system);
   const timespec began = facts_of("/proc").st_ctim;
-  const Nanos later = std::chrono::seconds{facts.stx_btime.tv_sec - began.tv_sec} +
-                      Nanos{facts.stx_btime.tv_nsec - began.tv_nsec};
+  const Nanos later = birth_of(top) - std::chrono::seconds{began.tv_sec} - Nanos{began.tv_nsec};
   // Any other inode is a folder that was bound in.
-  return system.f_type == TMPFS_MAGIC && facts.stx_ino == 1 && later >= Nanos{} && later < kLongestSetUp;
+  return system.f_type == TMPFS_MAGIC && id_of(top).second == 1 && later >= Nanos{} && later < kLongestSetUp;
 }
 
 }  // namespace

@@ -195,6 +195,16 @@ void ListedFiles::tick_off(std::string_view name, ino_t inode) {
     entries_.erase(entry);
 }
 
+void ListedFiles::strike_off(const std::filesystem::path& folder) const try {
+  if (empty()) return;
+  AllowList record(folder);
+  for (const std::uint64_t entry : entries_) {
+    if ((entry & kTag) != kLoser) record.replace(entry, 0);
+  }
+} catch (const std::runtime_error&) {
+  return;  // They then still pass for lost.
+}
+
 template bool AllowList::create<transport::RingRegion>(const std::filesystem::path&);
 template bool AllowList::create<transport::GuestRegion>(const std::filesystem::path&);
 template void AllowList::accept<transport::RingRegion>(const platform::Mapping&);

@@ -51,6 +51,8 @@ class AllowList {
   [[nodiscard]] bool replaced() const { return file_.replaced(); }
 
  private:
+  friend class ListedFiles;
+
   [[nodiscard]] bool cover(ino_t inode) const;
   void add(ino_t inode);
   bool replace(ino_t before, ino_t after);
@@ -74,6 +76,8 @@ class ListedFiles {
   [[nodiscard]] bool empty() const;
 
   void tick_off(std::string_view name, ino_t inode);
+  // Takes what is left out of the folder's own record.
+  void strike_off(const std::filesystem::path& folder) const;
 
  private:
   std::set<std::uint64_t> entries_;

@@ -56,7 +56,7 @@ class Search {
     list_present();
   }
 
-  Predecessors run() {
+  Predecessors run(Record record) {
     Predecessors result;
     if (hidden() == Predecessors::Hidden::kNothing && all_are_at_home()) return result;
     const auto aliases = platform::Patience{platform::kSearchPatience}.await(
@@ -88,23 +88,32 @@ class Search {
     for (const auto& unseen : search.unseen)
       result.unsearched.push_back("the processes of user " + std::to_string(unseen.first));
     if (unread && !as_launched) result.hidden = hidden();
+    saw_everything_ = !unread && result.unsearched.empty();
+    if (saw_everything_ && record == Record::kMend) missing_from(listed_).strike_off(folder_);
     result.found = std::move(found_);
     return result;
   }
 
+  [[nodiscard]] bool saw_everything() const { return saw_everything_; }
+
   [[nodiscard]] Predecessors::Hidden hidden() const {
-    ListedFiles lost{folder_};
+    const ListedFiles lost = missing_from(ListedFiles{folder_});
+    if (!lost.empty()) return Predecessors::Hidden::kLostRegion;
+    return lost.complete() ? Predecessors::Hidden::kNothing : Predecessors::Hidden::kUnknown;
+  }
+
+ private:
+  // Those that are neither in the folder nor have been found.
+  [[nodiscard]] ListedFiles missing_from(ListedFiles lost) const {
     std::vector<fs::path> files = regions_in_folder();
     files.push_back(ring_path(folder_));
     for (const fs::path& file : files)
       lost.tick_off(file.filename().native(), platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW).st_ino);
     for (const Predecessor& earlier : found_)
       lost.tick_off(std::string{kGuestPrefix} + earlier.guest, earlier.id.second);
-    if (!lost.empty()) return Predecessors::Hidden::kLostRegion;
-    return lost.complete() ? Predecessors::Hidden::kNothing : Predecessors::Hidden::kUnknown;
+    return lost;
   }
 
- private:
   // Each named guest has taken up the region that is in the folder.
   [[nodiscard]] bool all_are_at_home() const try {
     return sought_.guests && std::ranges::includes(present_, sought_.launched) &&
@@ -277,24 +286,31 @@ class Search {
   std::shared_ptr<const MappingScan> scan_;
   std::set<FileId> present_;
   std::vector<Predecessor> found_;
+  bool saw_everything_ = false;
 };
 
 }  // namespace
 
 Predecessors reach_predecessors(const Sought& sought, const Reach& reach) {
-  return Search(sought, reach).run();
+  return Search(sought, reach).run(sought.guests ? Record::kLeave : Record::kMend);
 }
 
-std::set<std::string> guests_on_lost_regions(const fs::path& folder) {
+Strays find_strays(const fs::path& folder, Record record) {
   const Sought all{.folder = folder};
   const Reach leave_alone = [](const std::string& /*guest*/, const Descriptor& /*file*/) {};
   Search search(all, leave_alone);
-  std::set<std::string> guests;
-  if (search.hidden() == Predecessors::Hidden::kNothing) return guests;
-  for (const Predecessor& earlier : search.run().found) {
-    if (!earlier.holders.empty()) guests.insert(earlier.guest);
+  if (search.hidden() == Predecessors::Hidden::kNothing) return {};
+  Strays strays;
+  for (const Predecessor& earlier : search.run(record).found) {
+    if (!earlier.holders.empty()) strays.guests.insert(earlier.guest);
   }
-  return guests;
+  strays.may_be_more = has_lost_a_region(folder) && !search.saw_everything();
+  return strays;
+}
+
+bool has_lost_a_region(const fs::path& folder) {
+  return ListedFiles{folder}.complete() &&
+         Search({.folder = folder}, {}).hidden() == Predecessors::Hidden::kLostRegion;
 }
 
 }  // namespace cotime::regions

@@ -46,7 +46,19 @@ struct Predecessors {
 
 [[nodiscard]] Predecessors reach_predecessors(const Sought& sought, const Reach& reach);
 
-// The guests of which some process has an earlier file. It looks only if the folder may have lost one.
-[[nodiscard]] std::set<std::string> guests_on_lost_regions(const std::filesystem::path& folder);
+// The guests that run on lost regions.
+struct Strays {
+  std::set<std::string> guests;
+  bool may_be_more = false;  // A region is known to be lost, and may be in a process that was not searched.
+};
+
+// With kMend, a search that saw everything strikes the regions that nobody has off the folder's record.
+enum class Record : bool { kLeave, kMend };
+
+// It looks only if the folder may have lost one.
+[[nodiscard]] Strays find_strays(const std::filesystem::path& folder, Record record);
+
+// By a record that goes back to the boot.
+[[nodiscard]] bool has_lost_a_region(const std::filesystem::path& folder);
 
 }  // namespace cotime::regions

@@ -9,6 +9,7 @@
 #include "platform/procfs.h"
 #include "platform/whole_file.h"
 #include "regions/entries.h"
+#include "regions/regions.h"
 
 namespace cotime::vm {
 
@@ -56,6 +57,23 @@ std::map<std::string, LaunchRecord> launches_by_uuid(const Places& places) {
     if (auto record = launch_of(entry.stem(), places)) records.emplace(entry.stem(), std::move(*record));
   }
   return records;
+}
+
+// At a VM's end the hook deletes its record first, and then its region. So the record is read once more.
+std::set<std::string> launched_without_region(const std::filesystem::path& regions) {
+  std::set<std::string> names;
+  for (const auto& [uuid, launch] : launches_by_uuid({})) {
+    std::error_code no_folder;
+    // One with no guest's name is still being launched, or runs with a blank device.
+    if ((launch.guest.empty() && !launch.ran) || !launch.has_lost_region() ||
+        !std::filesystem::equivalent(launch.region.parent_path(), regions, no_folder))
+      continue;
+    const std::string file = launch.region.filename();
+    if (const auto again = launch_of(uuid);
+        again && again->file() == launch.file() && file.starts_with(regions::kGuestPrefix))
+      names.insert(file.substr(regions::kGuestPrefix.size()));
+  }
+  return names;
 }
 
 std::string process_id(std::int64_t pid) {

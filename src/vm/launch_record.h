@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "platform/file_facts.h"
@@ -37,6 +38,9 @@ void forget_launch(const Places& places, const std::string& uuid);
 // Empty if the hook did not see this VM start, or its record is damaged.
 [[nodiscard]] std::optional<LaunchRecord> launch_of(const std::string& uuid, const Places& places = {});
 [[nodiscard]] std::map<std::string, LaunchRecord> launches_by_uuid(const Places& places);
+
+// The guests of that folder whose VMs run on a lost region, or on a blank device.
+[[nodiscard]] std::set<std::string> launched_without_region(const std::filesystem::path& regions);
 
 // One word that no later process of the same pid has. Empty if there is no such process.
 [[nodiscard]] std::string process_id(std::int64_t pid);

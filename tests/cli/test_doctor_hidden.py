@@ -36,10 +36,12 @@ def lose_a_guests_region(plant):
 
 def test_the_next_daemon_knows_of_a_guest_without_its_region(plant):
     lose_a_guests_region(plant)
+    wait_for((note := plant.regions / "without-region").exists, 20, "note")
     plant.kill(plant.daemon)
-    plant.start_daemon()
-    wait_for(lambda: not (plant.regions / "without-region").exists(), 20, "first look of the next daemon")
+    note.unlink()
     assert "no region" in cotime("status", "--regions", plant.regions).stdout
+    plant.start_daemon()
+    wait_for(note.exists, 20, "first look of the next daemon")
     assert ("vm", "press") in broken_on_host(plant)
     plant.kill(plant.agents["press"])
     wait_for(lambda: "press" not in cotime("status", "--regions", plant.regions).stdout, 20, "end of the row")

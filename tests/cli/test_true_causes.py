@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 import time
 import urllib.request
 
@@ -76,6 +77,30 @@ def test_a_vm_that_was_launched_with_a_blank_device_has_a_series(plant, host):
     wait_for(host.has_series, 20, "series")
     host.record.unlink()
     wait_for(lambda: not host.has_series(), 20, "end of the series")
+
+
+def host_is_good(plant):
+    return subprocess.call([PREFIX / "bin/cotime", "audit", "--regions", plant.regions, "--since", "1s"]) == 0
+
+
+@pytest.mark.parametrize("cause", ["blank device", "deletion in an outage"])
+def test_a_host_is_not_good_while_a_vm_runs_without_a_region(plant, host, cause):
+    plant.boot("lathe")
+    host.record.unlink()
+    if cause == "blank device":
+        plant.kill(plant.agents["press"])
+        host.region.unlink()
+        wait_for(lambda: host_is_good(plant), 20, "good host")
+        host.record.write_text(json.dumps({"region": str(host.region), "guest": "", "ran": True}))
+    else:
+        plant.kill(plant.daemon)
+        host.region.unlink()
+        host.start_daemon()
+    time.sleep(4)
+    assert not host_is_good(plant)
+    host.record.unlink(missing_ok=True)
+    plant.kill(plant.agents["press"])
+    wait_for(lambda: host_is_good(plant), 40, "good host")
 
 
 def test_a_vm_that_the_hook_has_released_has_stopped(plant, host):

@@ -413,5 +413,26 @@ TEST_F(RecordTest, RotationKeepsTheNewestStretchesAndLosesNoneBetweenThem) {
   for (const Part& part : judge(kept, {4000s, 5999s})) ASSERT_NE(part.verdict, Verdict::kUnknown);
 }
 
+TEST(RecordOfTwoBoots, AGuestThatCameBeforeTheLastLookShowsAClockThatIsBehind) {
+  RecordedGuest guest;
+  guest.boot_id = 1;
+  guest.look(101s);
+  guest.look(200s);
+  extend(guest.record, {.utc = 300s, .boot = {.id = 2, .utc = 140s, .guest_came = 150s}});
+  EXPECT_EQ(guest.story(), "good 100, clock_stepped 150, not_watched 200");
+}
+
+TEST(RecordOnDisk, EndsWithAStretchThatTheLastReleaseKnows) {
+  const ScratchFolder folder;
+  const auto file = record_file(folder.path());
+  RecordedGuest guest;
+  guest.boot_id = 1;
+  for (const Nanos time : {101s, 102s, 103s}) extend_record(file, {guest.sighting(time)});
+  std::array<transport::Snapshot<Stretch>, 2> slots;
+  ASSERT_EQ(file_size(file), sizeof slots);
+  std::ifstream(file).read(reinterpret_cast<char*>(&slots), sizeof slots);
+  EXPECT_EQ(slots[1].value().value_or(Stretch{}).kind, Stretch::Kind::kSynced);
+}
+
 }  // namespace
 }  // namespace cotime::events

@@ -69,6 +69,31 @@ def press(plant):
     return plant
 
 
+def test_a_visitor_changes_nothing_of_a_hosts_past(press):
+    def ask():
+        place = "--state", press.folder / "other", "--since", text_of(since), "--until", text_of(until)
+        return [cotime(command, *place).stdout for command in ("audit", "events")]
+
+    other = second_host(press)
+    other.start_daemon(state=press.folder / "other")
+    other.boot("lathe")
+    other.wait_for_logs()
+    since = good_moment(("--regions", other.regions))
+    for _ in range(6):  # More than a report dates.
+        press.on_host("mark", "press")
+        press.let_a_round_fall_due()
+        press.wait_until("press", "SYNCED")
+    until = time.time_ns()
+    time.sleep(3)
+    before = ask()
+    press.kill(press.agents["press"])
+    shutil.copy(press.regions / "guest-press", other.regions / "draft").rename(other.regions / "guest-press")
+    other.boot("press")
+    good_moment(("press", "--regions", other.regions))
+    wait_for((press.folder / "other/events/guest-press/watched").exists, 20, "record")
+    assert ask() == before
+
+
 def test_the_host_and_the_guest_say_good_bad_and_unknown_alike(press):
     places = places_of(press)
     before = good_moment(*places)

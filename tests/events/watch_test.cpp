@@ -36,9 +36,9 @@ class WatchTest : public testing::Test {
       fact.incident.logged_utc = kUtcOffset + 1000s + Nanos{facts.size()};
       facts.push_back(fact);
     }
-    const auto news = lines_for(std::span(facts).last(learned.size()), lines);
+    const auto news = lines_for(std::span(facts).last(learned.size()), lines, proved);
     lines.insert(lines.end(), news.begin(), news.end());
-    EXPECT_THAT(lines_for(facts, lines), IsEmpty()) << "a second attempt writes nothing";
+    EXPECT_THAT(lines_for(facts, lines, proved), IsEmpty()) << "a second attempt writes nothing";
     std::vector<std::string> summaries;
     for (const Incident& incident : standing(lines)) {
       summaries.push_back(incident.cause + " " + std::to_string((incident.began_utc - kUtcOffset) / 1s) +
@@ -57,7 +57,26 @@ class WatchTest : public testing::Test {
   Watch watch;
   std::vector<Fact> facts;
   std::vector<Incident> lines;
+  Periods proved;
 };
+
+class RevertTest : public WatchTest, public testing::WithParamInterface<bool> {
+ protected:
+  std::vector<std::string> after_a_marker_since(Nanos began) {
+    proved = {{kUtcOffset, kUtcOffset + 10s}};
+    look(35s);
+    if (GetParam()) log(watch.region_gone({{}, {kUtcOffset + 40s}}));
+    recover(Cause::kMarker, began, 45s - began);
+    return look(46s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(SeenToLeave, RevertTest, testing::Bool());
+
+TEST_P(RevertTest, KeepsTheDropoutThatItUndoes) {
+  EXPECT_THAT(after_a_marker_since(5s), ElementsAre(testing::StartsWith("agent_silent 30+"), "marker 5+40"));
+}
+
+TEST_P(RevertTest, UnlikeALongPause) { EXPECT_THAT(after_a_marker_since(10s), ElementsAre("marker 10+35")); }
 
 TEST_F(WatchTest, ADropoutBetweenTwoLooksHasItsOwnTimeAndIsWrittenOnce) {
   recover(Cause::kContradiction, 5s, 2s);

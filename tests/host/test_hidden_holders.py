@@ -120,6 +120,19 @@ def test_a_loss_is_over_once_nobody_has_the_region(plant, press):
     wait_for(lambda: mark_in_a_container(plant) == 0, 10, "end of the loss")
 
 
+def test_a_daemon_that_cannot_search_doubts_a_loss_until_root_has_marked_all(plant, press):
+    plant.kill(plant.daemon)
+    press.path.unlink()
+    press.file.close()
+    _, *flags = daemon_command(plant.regions, plant.regions)
+    plant.start(shutil.copy(PREFIX / "bin/cotime-host", plant.folder), *flags, **as_user(DAEMON))
+    wait_for((plant.regions / "without-region").exists, 10, "doubt")
+    assert mark_as_owner(plant, "--all").returncode == 1
+    cotime("mark", "--all", "--regions", plant.regions)
+    assert mark_as_owner(plant, "--all").returncode == 0
+    wait_for(lambda: not (plant.regions / "without-region").exists(), 20, "end of the doubt")
+
+
 def test_a_restarted_container_with_shared_memory_of_its_own_has_lost_nothing(plant):
     require_root()
     life = (f'mount -t tmpfs none {plant.regions}; "$@" & '
