@@ -71,7 +71,7 @@ void require_unused(const std::string& name, const fs::path& region) {
                                fmt::join(users, ", ")));
   }
   if (platform::sees_every_user_of(region.parent_path())) return;
-  const std::optional<bool> in_use = regions::is_in_use(region.parent_path(), name);
+  const std::optional<bool> in_use = regions::is_in_use(region.parent_path(), name, std::chrono::seconds{2});
   if (in_use == true) throw BadInput(region.string() + " is in use. Shut that guest down first");
   if (!in_use.has_value())
     throw BadInput("cannot tell whether " + region.string() +

@@ -26,6 +26,8 @@
 #include "platform/stable_counter.h"
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
+#include "regions/inquiry.h"
+#include "regions/regions.h"
 #include "regions/replacement.h"
 #include "rescue/rescuer.h"
 
@@ -49,8 +51,22 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
   return services;
 }
 
+// Whether the region of a guest that is a process has had a clock, and nobody has it now.
+bool is_left_over(const Options& options) try {
+  if (options.regions.empty()) return false;
+  const auto region = regions::guest_path(options.regions, options.name);
+  const bool had_a_clock =
+      exists(region) && regions::map_unchecked<transport::GuestRegion>(region, platform::Access::kRead)
+                                .as<records::Claim>(records::kClaimOffset)
+                                .boot != 0;
+  return had_a_clock && regions::is_in_use(options.regions, options.name, 500ms) == false;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 // Readers open these by themselves, from other working folders.
-clock::Sources sources_of(const Options& options, const Link& link, bool follows_an_agent) {
+clock::Sources sources_of(const Options& options, const Link& link, bool follows_an_agent,
+                          bool region_was_free) {
   const auto absolute = [](const std::filesystem::path& path) {
     return path.empty() ? path : std::filesystem::absolute(path);
   };
@@ -62,7 +78,8 @@ clock::Sources sources_of(const Options& options, const Link& link, bool follows
           std::bind_front(handover_date, options.regions),
           options.regions.empty(),
           follows_an_agent,
-          options.name};
+          options.name,
+          region_was_free};
 }
 
 // The first report that is `wanted`, if one comes in time. An agent that is `ending` makes no more, and its
@@ -124,8 +141,10 @@ class Agent {
         follows_an_agent_(has_had_agent(options_)),
         faults_(faults),
         devices_(options_.regions.empty() ? await_devices() : DevicePaths{}),
+        region_was_free_(!follows_an_agent_ && is_left_over(options_)),
         links_(connect()),
-        writer_(options_.clock, sources_of(options_, *links_.latest(), follows_an_agent_), faults_),
+        writer_(options_.clock, sources_of(options_, *links_.latest(), follows_an_agent_, region_was_free_),
+                faults_),
         loop_(options_, links_, writer_, faults_, pulses.timing, follows_an_agent_),
         counter_watch_(options_),
         timing_(start_timing()),  // The clock is kept first: after a restart, its bound is growing.
@@ -248,6 +267,7 @@ class Agent {
   bool follows_an_agent_;
   platform::FaultPoints& faults_;
   DevicePaths devices_;
+  bool region_was_free_;
   Handoff<Link> links_;
   clock::Publisher writer_;
   TimingLoop loop_;

@@ -108,7 +108,8 @@ RegionFolder::Changes RegionFolder::drain_changes() const {
       if (entry.starts_with(regions::kInquiryPrefix) && (event->mask & IN_CREATE) != 0)
         changes.inquiries.emplace(entry.substr(regions::kInquiryPrefix.size()));
       if (!entry.starts_with(regions::kGuestPrefix)) {
-        changes.others |= !entry.starts_with('#');  // The kernel's name for a draft that has none yet.
+        // The first is the kernel's name for a draft that has none yet.
+        changes.others |= !entry.starts_with('#') && !entry.starts_with(regions::kInquiryPrefix);
         continue;
       }
       const std::string_view guest = entry.substr(regions::kGuestPrefix.size());

@@ -264,7 +264,8 @@ std::optional<bool> PageOwner::recalls_a_time(const Files& files) {
 }
 
 bool PageOwner::had_applications(const Files& files) const {
-  return files.claim().boot == boot_ && (sources_.in_vm || files.claim().container == container_);
+  return sources_.follows_an_agent ||
+         (files.claim().boot == boot_ && (sources_.in_vm || files.claim().container == container_));
 }
 
 void PageOwner::give_trail(Files& files) {

@@ -25,6 +25,7 @@ struct Sources {
   bool in_vm = false;
   bool follows_an_agent = false;  // An earlier one has left its page or its lock.
   std::string name;               // Of a guest that is a process. Those may share a state folder.
+  bool region_was_free = false;   // An earlier agent had used it, but nobody had it when this one began.
 };
 
 // A call that throws may be made again.
@@ -63,8 +64,7 @@ class PageOwner {
   // folder could, and is silent. Only the first call waits for it.
   [[nodiscard]] std::optional<bool> recalls_a_time(const Files& files);
 
-  // Whether the region shows that applications which had a clock here may still run. A new container has
-  // none.
+  // Whether the lock or the region shows that an earlier agent ran in this boot, and in this very place.
   [[nodiscard]] bool had_applications(const Files& files) const;
 
   // A blank page and ceiling, for the same counter as the last that were found or made.

@@ -85,8 +85,8 @@ bool Publisher::look_back(const Files& next, bool traced, bool is_watched) {
   had_time_ = traced || recalled.value_or(true);
   presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false;
-  if (!is_watched && ((had_time_ && (owner_.sources().follows_an_agent || owner_.had_applications(next))) ||
-                      old_pages_.survivors().are_possible(next, recalled.value_or(false))))
+  if (!is_watched && old_pages_.survivors().are_possible(next, had_time_ && owner_.had_applications(next),
+                                                         recalled.value_or(false)))
     old_pages_.watch({});
   return recalled.value_or(true);
 }

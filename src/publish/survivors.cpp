@@ -11,6 +11,7 @@
 #include "platform/procfs.h"
 #include "platform/scheduling.h"
 #include "regions/allow_list.h"
+#include "regions/predecessors.h"
 #include "transport/identity.h"
 
 namespace cotime::clock {
@@ -18,13 +19,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Memory that never had a name is listed as deleted too.
+bool is_of_a_deleted_file(const std::string& mapping) {
+  return mapping.ends_with(" (deleted)") &&
+         std::ranges::none_of(std::array{" /dev/zero ", " /memfd:", " /SYSV", " /[aio]"},
+                              [&](const char* name) { return mapping.find(name) != std::string::npos; });
+}
+
 // Of the processes, for one that maps an earlier page of this guest's. It owns all that it uses.
 struct Search {
   fs::path page;
   fs::path region;
 
   // A page that has been destroyed may be anybody's.
-  [[nodiscard]] bool may_be_an_old_page(const fs::path& file) const {
+  [[nodiscard]] bool may_be_an_old_page(const fs::path& file, bool is_deleted) const {
     const struct stat facts = platform::cached_facts_of(file);
     if (facts.st_ino == 0) return true;
     if (!S_ISREG(facts.st_mode) || std::cmp_greater(facts.st_size, sizeof(Page)) ||
@@ -33,7 +41,8 @@ struct Search {
     const auto copy = std::make_unique<Page>();
     std::ifstream(file, std::ios::binary).read(reinterpret_cast<char*>(copy.get()), sizeof(Page));
     const std::string_view named{copy->region.c_str(), sizeof(PathText)};
-    return facts.st_size != sizeof(Page) || (copy->intact() && named.starts_with(region.native() + '\0'));
+    return facts.st_size != sizeof(Page) ||
+           (copy->intact() ? named.starts_with(region.native() + '\0') : is_deleted);
   }
 
   // Its holder may know the folder by another path.
@@ -49,7 +58,8 @@ struct Search {
       if (!rights.ends_with('s') || offset != 0) continue;
       const auto size =
           std::stoul(range.substr(range.find('-') + 1), nullptr, 16) - std::stoul(range, nullptr, 16);
-      if (size == sizeof(Page) && may_be_an_old_page(platform::proc_folder(process) / "map_files" / range))
+      if (size == sizeof(Page) && may_be_an_old_page(platform::proc_folder(process) / "map_files" / range,
+                                                     is_of_a_deleted_file(line)))
         return true;
     }
     return false;
@@ -87,19 +97,21 @@ Survivors::Survivors(fs::path page, std::uint64_t boot, const Sources& sources)
   place_ += transport::identity_of(platform::name_of_file_system(page_.parent_path()));
 }
 
-bool Survivors::are_possible(const Files& next, bool was_set) {
-  if (!was_set && !can_search_) return false;
+bool Survivors::are_possible(const Files& next, bool was_here, bool was_set) {
+  if (!was_here && !was_set && !can_search_) return false;
   // Every handle has a region too, and the daemon notes when the last has left a lost one.
   if (!sources_.in_vm) {
     const regions::ListedFiles listed{sources_.region.parent_path()};
     const bool has_lost_one = listed.has_lost_one_of(sources_.region);
     if (has_lost_one && can_search_) return true;
+    // Only an agent notes the loss of the region that it makes anew.
     const bool is_new =
-        reinterpret_cast<const transport::RegionHeader*>(next.notes.region)->made_by_agent != 0 &&
-        next.claim().page == 0;
-    if (is_new && !has_lost_one && listed.complete()) return false;
+        next.claim().page == 0 &&
+        (reinterpret_cast<const transport::RegionHeader*>(next.notes.region)->made_by_agent != 0 ||
+         !regions::has_lost_a_region(sources_.region.parent_path()));
+    if ((is_new || sources_.region_was_free) && !has_lost_one && listed.complete()) return false;
   }
-  if (!was_set || !places_) return was_set;
+  if (was_here || !was_set || !places_) return was_here || was_set;
   places_->ask(place_);
   return places_->answer().value_or(false);
 }

@@ -21,9 +21,9 @@ class Survivors {
   // `sources` outlives this.
   Survivors(std::filesystem::path page, std::uint64_t boot, const Sources& sources);
 
-  // For an agent that has found no files, and has drafted the `next`. `was_set` is true if the region or the
-  // state folder knows of this boot.
-  [[nodiscard]] bool are_possible(const Files& next, bool was_set);
+  // For an agent that has found no files, and has drafted the `next`. The clock `was_set` if the region or
+  // the state folder knows of this boot, and `was_here` if not in another container.
+  [[nodiscard]] bool are_possible(const Files& next, bool was_here, bool was_set);
 
   // Leaves what the next agent needs for that. It does not wait for the disk.
   void keep_note();

@@ -15,19 +15,18 @@ using platform::Access;
 
 constexpr char kYes = 'y';
 constexpr char kNo = 'n';
+constexpr Nanos kPause = std::chrono::milliseconds{5};
 
 fs::path inquiry_path(const fs::path& folder, const std::string& guest) {
   return folder / (std::string{kInquiryPrefix} + guest);
 }
 
-std::optional<bool> ask_daemon(const fs::path& inquiry) {
-  constexpr Nanos kPause = std::chrono::milliseconds{5};
-  constexpr Nanos kPatience = std::chrono::seconds{3};
+std::optional<bool> ask_daemon(const fs::path& inquiry, Nanos& patience) {
   remove_entry(inquiry);  // A command that was killed may have left one.
   create_entry(inquiry, {}, 0, 0600);
   const platform::Descriptor file = open_entry(inquiry, Access::kRead);
   char answer = 0;
-  for (Nanos waited{}; waited < kPatience && ::read(file.get(), &answer, 1) == 0; waited += kPause)
+  for (; patience > Nanos{} && ::read(file.get(), &answer, 1) == 0; patience -= kPause)
     platform::sleep_for(kPause);
   remove_entry(inquiry);
   return answer == kYes || answer == kNo ? std::optional{answer == kYes} : std::nullopt;
@@ -35,9 +34,16 @@ std::optional<bool> ask_daemon(const fs::path& inquiry) {
 
 }  // namespace
 
-std::optional<bool> is_in_use(const fs::path& folder, const std::string& guest) {
-  const auto by_anybody = platform::has_other_openers(open_entry(guest_path(folder, guest), Access::kRead));
-  return by_anybody == true && daemon_of(folder) ? ask_daemon(inquiry_path(folder, guest)) : by_anybody;
+std::optional<bool> is_in_use(const fs::path& folder, const std::string& guest, Nanos patience) {
+  std::optional<bool> last;
+  for (; patience > Nanos{}; patience -= kPause) {
+    auto answer = platform::has_other_openers(open_entry(guest_path(folder, guest), Access::kRead));
+    if (answer == true && daemon_of(folder)) answer = ask_daemon(inquiry_path(folder, guest), patience);
+    if (answer != true) return answer.has_value() ? answer : last;
+    last = true;
+    platform::sleep_for(kPause);
+  }
+  return last;
 }
 
 void answer_inquiry(const fs::path& folder, const std::string& guest, std::optional<bool> in_use) try {

@@ -1,4 +1,4 @@
-// Whether any process but the daemon has a region, for a command that cannot look into them all.
+// Whether any process but the daemon has a region, for a program that cannot look into them all.
 //
 // The kernel tells only a file's one opener, so while a daemon runs the question goes to it. It is an empty
 // file in the folder, into which the daemon writes its answer.
@@ -9,12 +9,15 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
+
 namespace cotime::regions {
 
 constexpr std::string_view kInquiryPrefix = "in-use-";
 
-// Empty if nobody can say.
-[[nodiscard]] std::optional<bool> is_in_use(const std::filesystem::path& folder, const std::string& guest);
+// Empty if nobody can say in that time. It waits for a holder to let go, since that may be only a command.
+[[nodiscard]] std::optional<bool> is_in_use(const std::filesystem::path& folder, const std::string& guest,
+                                            Nanos patience);
 
 // For the daemon. It does nothing if the question has been withdrawn.
 void answer_inquiry(const std::filesystem::path& folder, const std::string& guest,

@@ -97,6 +97,26 @@ def test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good(plant, th
     good_moment(host)
 
 
+@pytest.mark.parametrize("name", ["press.clock", "press.clock.ceiling"])
+def test_nor_is_one_on_a_file_that_comes_back_before_the_agent(plant, name):
+    plant.start_daemon()
+    plant.boot("press")
+    places = places_of(plant)
+    read = idle_application(plant)
+    wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 3 * SECOND, 20, "margin")
+    plant.kill(plant.agents["press"])
+    copy = (plant.folder / name).read_bytes()
+    os.truncate(plant.folder / name, 0)
+    moment, synced = read()
+    assert not synced
+    (plant.folder / name).write_bytes(copy)
+    time.sleep(0.05)  # For its next attempt to follow.
+    read()
+    plant.boot("press")
+    good_moment(places[0])
+    assert audit(moment, moment, *places[0])["verdict"] == "bad"
+
+
 def test_root_finds_out_when_the_last_such_application_has_gone(plant):
     require(os.geteuid() == 0 and not has_container(), "a view of every process")
     plant.start_daemon()
@@ -120,7 +140,8 @@ def start_in_container(plant, before="true"):
 
 
 @pytest.mark.parametrize(("memory", "region", "cause"),
-                         [("own", "kept", None), ("shared", "removed", None), ("shared", "kept", "old_page")])
+                         [("own", "held", None), ("shared", "removed", None), ("shared", "kept", None),
+                          ("shared", "held", "old_page")])
 def test_a_new_container_is_good_if_nobody_outside_can_have_had_its_clock(plant, memory, region, cause):
     require_root()
     plant.start_daemon()
@@ -139,6 +160,9 @@ def test_a_new_container_is_good_if_nobody_outside_can_have_had_its_clock(plant,
     if region == "removed":
         (plant.regions / "guest-press").unlink()
         wait_for(lambda: "guest_stopped" in str(plant.hosts_log()), 20, "line")
+    if region == "held":
+        with (plant.regions / "guest-press").open() as file:
+            plant.start("sleep", 600, stdin=file)
     start_in_container(plant, mount)
     assert wait_until_judged(host) == [cause]
 
