@@ -5,19 +5,21 @@ import os
 import random
 import signal
 import struct
+import subprocess
 import sys
 import time
 
 import pytest
 from counter_file import CounterFile
 from rig import WITH_BINDING, wait_for
-from stolen_time import stolen_seconds, unless_time_was_stolen
+from stolen_time import StolenTime, unless_time_was_stolen
 from test_audit import audit, good_moment, second_host
 
 # For each reading: the system clock before and after it, and whether it was SYNCED and right.
 APPLICATION = """
 import cotime, struct, sys, time
 clock, record = cotime.Clock(sys.argv[1]), open(sys.argv[2], "ab", buffering=0)
+print(flush=True)
 while True:
     before, earliest = time.time_ns(), time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     now = clock.now()
@@ -50,8 +52,10 @@ class Faults:
     def boot(self):
         self.host.boot("press")
         self.applications = [self.host.start(sys.executable, "-c", APPLICATION, self.host.clock("press"),
-                                             self.readings, rest, env=WITH_BINDING)
+                                             self.readings, rest, env=WITH_BINDING, stdout=subprocess.PIPE)
                              for rest in ("0.0003", "0.7")]
+        for application in self.applications:  # The next fault may take away what it has yet to open.
+            assert application.stdout.readline()
 
     def start_daemon(self):
         self.host.start_daemon(state=self.states[self.host])
@@ -183,17 +187,16 @@ def test_good_is_said_of_no_other_reading_than_a_clean_one_and_of_nearly_all_tho
     wait_for((plant.folder / "press/events.jsonl").exists, 20, "log")
     places = [("press", "--state", plant.folder / "host", "--state", plant.folder / "other"),
               ("--state", plant.folder / "press")]
-    stolen = stolen_seconds(os.sched_getaffinity(0))
-    since = good_moment(*places)
-    for fault in draw.sample(kinds, len(kinds)):
-        print(time.time_ns(), fault.__name__)
-        fault(faults)
-        faults.recover()
-        if is_watched:  # A report holds only so much, so the daemon is given a look after each fault.
-            good_moment(("press", "--regions", plant.regions))
-        time.sleep(draw.choice([0, 0.3, 1, 2]))
-    until = good_moment(*places)
-    stolen = stolen_seconds(os.sched_getaffinity(0)) - stolen
+    with StolenTime(os.sched_getaffinity(0)) as stolen:
+        since = good_moment(*places)
+        for fault in draw.sample(kinds, len(kinds)):
+            print(time.time_ns(), fault.__name__)
+            fault(faults)
+            faults.recover()
+            if is_watched:  # A report holds only so much, so the daemon is given a look after each fault.
+                good_moment(("press", "--regions", plant.regions))
+            time.sleep(draw.choice([0, 0.3, 1, 2]))
+        until = good_moment(*places)
     for application in faults.applications:
         assert application.poll() is None
         plant.kill(application)
@@ -213,5 +216,6 @@ def test_good_is_said_of_no_other_reading_than_a_clean_one_and_of_nearly_all_tho
         assert not false, f"{len(false)} readings from {false[0]} to {false[-1]}"
         assert answer["verdict"] == "bad"
         if is_watched:
-            with unless_time_was_stolen(stolen):
+            missed_by_s = (0.99 - len(called_good) / clean) * (until - since) / 1e9
+            with unless_time_was_stolen(stolen.frozen_s(), missed_by_s):
                 assert len(called_good) >= 0.99 * clean
