@@ -265,6 +265,10 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
   attach_trail(*next, &from);
   next->handle.take_over(from.handle, first.terms);
   if (had_consent(from, next->page, first.terms)) next->handle.release_if_far_ahead(first);
+  // A ceiling that was cut short has kept nothing that it was told.
+  if (from.notes.shared.status != nullptr &&
+      platform::is_same_file(next->notes.page_file, from.notes.page_file))
+    tell_agent(*next, next->ceiling_file.doubted);
   next->notes.earlier = &from;
   next->notes.settled = settled_on(from.page);
   if (const Files* expected = &from; files_.compare_exchange_strong(expected, next.get())) {

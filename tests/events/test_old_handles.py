@@ -113,6 +113,7 @@ def test_nor_is_one_on_a_file_that_comes_back_before_the_agent(plant, name):
     time.sleep(0.05)  # For its next attempt to follow.
     read()
     plant.boot("press")
+    wait_for(lambda: read()[1], 20, "SYNCED reading")
     good_moment(places[0])
     assert audit(moment, moment, *places[0])["verdict"] == "bad"
 
