@@ -86,6 +86,9 @@ struct Files {
   [[nodiscard]] const auto& host_consent() const {
     return in_region<decltype(Page::consent)>(offsetof(transport::GuestRegion, consent));
   }
+  [[nodiscard]] auto& confirmed() const {
+    return in_region<transport::Checksummed<Confirmed>>(Confirmed::kOffset);
+  }
   [[nodiscard]] auto& claim() const { return in_region<records::Claim>(records::kClaimOffset); }
 
   // The quick read spares itself a load. Where the markers are shared it finds zeros, and so gives way.

@@ -15,11 +15,12 @@ bool lacks_only_its_ceiling(const Files& files, const Terms& terms) {
          !files.handle.has_read_after(terms.generation);
 }
 
-bool was_settled_before(const Files& files, std::uint64_t generation) {
+bool was_settled_before(const Files& files, const Confirmed& in_region, std::uint64_t generation) {
   for (const Files* each = &files; each != nullptr; each = each->notes.earlier) {
+    if (each->notes.settled.retractions.include(generation)) return false;
     if (each->notes.settled.upholds(generation)) return true;
   }
-  return false;
+  return in_region.include(generation);
 }
 
 // The agent will take the young stamps back when it sees the same, but it may be down.
@@ -94,13 +95,15 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
         peek(mapped.page.slot(given.generation).word(offsetof(Publication, sound_since)));
     if (peek(mapped.page.head) == given.generation && !mapped.notes.lost) sound_since = since;
   }
-  const auto fetch = [this] {
+  Confirmed in_region;
+  const auto fetch = [&] {
     for (HandleState::Careful result;;) {
       const Files& current = files();
       read_carefully(result);
       const bool vouches =
           (!result.lost || lacks_only_its_ceiling(current, result.seen.terms)) && !bodes_ill(result);
       const Record record = vouches ? record_on(current.page, result.seen.terms) : settled_on(current.page);
+      in_region = current.confirmed().read().value_or(Confirmed{});
       if (&files() == &current) return record;
     }
   };
@@ -108,7 +111,8 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
   convert_stamps(stamps, readings, [&](std::uint64_t generation) {
     if (generation >= sound_since && generation <= given.generation) return true;
     if (!record) record = platform::unless_unmendable(fetch, [] { return Record{}; });
-    return record->upholds(generation) || was_settled_before(files(), generation);
+    if (record->retractions.include(generation)) return false;  // A drift can reach back past a confirmation.
+    return record->upholds(generation) || was_settled_before(files(), in_region, generation);
   });
 }
 

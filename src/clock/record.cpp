@@ -1,6 +1,14 @@
 #include "clock/record.h"
 
+#include <algorithm>
+
 namespace cotime::clock {
+
+void Confirmed::note(const Entry& entry) {
+  const std::uint64_t lineage = entry.terms.lineage;
+  if (latest.lineage != lineage && latest.first < latest.end) earlier = latest;
+  latest = {lineage, std::max(lineage, entry.retractions.end()), entry.inquest.first_in_doubt()};
+}
 
 Record record_on(const Page& page, const Terms& terms) {
   Record record{terms.lineage, terms.generation + 1};

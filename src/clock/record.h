@@ -18,6 +18,28 @@ struct Record {
   }
 };
 
+// The confirmed generations since the last that was taken back. The agent keeps them in the region too, for
+// handles that have no page to ask.
+struct Confirmed {
+  static constexpr std::size_t kOffset = 2944;
+
+  struct Run {
+    std::uint64_t lineage = 0;
+    std::uint64_t first = 0;
+    std::uint64_t end = 0;
+
+    [[nodiscard]] bool has(std::uint64_t generation) const { return generation >= first && generation < end; }
+  };
+
+  Run latest;
+  Run earlier;  // Of the lineage before.
+
+  [[nodiscard]] bool include(std::uint64_t generation) const {
+    return latest.has(generation) || earlier.has(generation);
+  }
+  void note(const Entry& entry);
+};
+
 // For a page in force, whose `terms` have just been read.
 [[nodiscard]] Record record_on(const Page& page, const Terms& terms);
 

@@ -264,6 +264,9 @@ void Publisher::keep_note() {
   const transport::UnplugGuard guard;
   const std::uint64_t scale = files_->notes.header.tick_scale;
   const ClockModel& model = entry.terms.next.model;
+  if (confirmed_.latest.lineage == 0) confirmed_ = files_->confirmed().read().value_or(Confirmed{});
+  confirmed_.note(entry);
+  files_->confirmed().write(confirmed_);
   Bequest::in(*files_).write({owner_.label(files_->notes.header), note_.generation, scale,
                               entry.terms.markers, writer_->ceiling(), model.target, model.slew, note_.epoch,
                               note_.timescale, entry.inquest.bequest(entry.terms, scale)});

@@ -111,6 +111,7 @@ class Publisher {
   std::optional<Writer> writer_;
   EndedCeilings ended_;
   EpochNote note_;
+  Confirmed confirmed_;
   Disruption unreported_ = Disruption::kNone;
   std::optional<Stretch> retracted_in_mending_;
   bool stranded_ = false;  // The region is another, and there is no page for it yet.

@@ -224,6 +224,21 @@ TEST_F(Stamps, ThatAnExchangeHasConfirmedOutlastPagesThatAreLostWithNoAgent) {
   }
 }
 
+TEST_F(Stamps, SoTheyDoACutAndOnHandlesThatAreOpenedLater) {
+  publish(rig.counter());
+  const cotime_stamp refuted = stamp();
+  publish(rig.counter(), 1);
+  const cotime_stamp confirmed = stamp();
+  publish(rig.counter(), 1);
+  publish(rig.counter(), 1);
+  std::filesystem::resize_file(rig.page, 0);
+  EXPECT_EQ(converted(clock, confirmed).status, COTIME_SYNCED);
+  EXPECT_TRUE(distrusted(converted(clock, refuted)));
+  rig.start_agent();
+  EXPECT_EQ(converted(rig.open(), confirmed).status, COTIME_SYNCED);
+  EXPECT_TRUE(distrusted(converted(rig.open(), refuted)));
+}
+
 TEST_F(Stamps, LoseTheirBoundAtAnAlarmThoughTheAgentIsLateAndAMarkerComesFirst) {
   publish(rig.counter());
   const cotime_stamp confirmed = stamp();

@@ -1,7 +1,8 @@
 // Files that are lost, and put back before an agent looks.
 #include <gtest/gtest.h>
 
-#include "clock/rig.h"
+#include "clock/observer.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -65,6 +66,14 @@ TEST_F(PutBack, AndOfOneThatWasMovedAside) {
   rig.start_agent();
   EXPECT_TRUE(finds_a_loss());
   EXPECT_FALSE(finds_a_loss());
+}
+
+TEST_F(PutBack, SoDoesAnObserver) {
+  const Handle clock = open_as_observer(rig);
+  rig.writer.reset();
+  cut_during(rig.sources.region, [&] { EXPECT_TRUE(distrusted(now(clock))); });
+  rig.start_agent();
+  known_bug("file-that-is-put-back-is-audited-good", finds_a_loss());
 }
 
 }  // namespace
