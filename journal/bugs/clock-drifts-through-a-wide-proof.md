@@ -27,5 +27,10 @@ A better guess of the frequency would make the crossings smaller. It would not p
 
 **Test.** `StandingClock.DoesNotDriftThroughTheTruthInsideAWideProof`, in tests/sync/recovery_test.cpp, is expected to fail.
 
-**On the [ceiling](../ceiling.md)** that test passes, and has lost its mark. We did not trace why. One host of 200 still overshoots by 3 µs, with stalls of up to 100 ms, and we take that for this bug.
+**On the [ceiling](../ceiling.md)** that test passes, and has lost its mark. We did not trace why. With stalls of up to 100 ms in nine exchanges of ten, 6 hosts of 3,000 still overshoot, by up to 6.3 µs.
+We traced two. Each was paused before it had measured its frequency, and then coasted for half a second inside a proof that was milliseconds wide, 60 to 70 ppm off.
+
+**Tried: leaving the proof first.** With [this patch](../../experiments/wide_proof/leave-first.patch), a clock that a marker has left inside a stalled proof slews to its lower edge, and has no bound until it is there. The checker then finds no overshoot on those hosts.
+But it looks only at bounded readings. Such a clock still passes the truth, on its way to an edge that is up to milliseconds below, and the application has lost its bound as well. We did not keep it.
+
 `test_a_young_clock_does_not_drift_through_the_truth_in_long_stalls`, in tests/sim/virtual/test_fleet.py, is expected to fail.

@@ -1,25 +1,30 @@
-# Of a drift out of the envelope, only the last round is found wrong
+# Of a drift out of the envelope, only the last round was found wrong
 
-**Found by** the tester of the core. **Open.**
+**Found by** the tester of the core.
 
 **How it showed.** Oscillators drifted by 0.5 or 1 ppm a second, with round trips near 1 µs. Readings were up to 370 ns outside their bound in up to 0.5 s that the audit called good, and their stamps kept that bound.
 
 **Cause.** Every quick exchange that fitted the proof counted as a confirmation. But the envelope holds one edge of the proved interval back while the truth crosses it, and the exchanges fit until the other edge gets there too.
 
-**A fix that was undone.** A sound interval has room for the least delay in each direction. So a round confirms nothing while the interval is under three quarters of the best round trip. A width that lasts for some seconds becomes the measure instead, or a path whose quickest messages never meet would confirm nothing for good.
-In the same trial no wrong reading was then good on the slow path, and no stamp kept a false bound.
+**Fix.** Once the truth is beyond an edge, no message can come nearer to that edge than its own delay. So a round is *firm* if its messages came within a quarter of the interval's width of both edges.
+A contradiction by under 1 µs, or one of the frequency, takes back all since the last firm round. A greater one is a jump, and takes back one round as before.
 
-But on real paths a sound proof is that narrow too, for up to 1.4 s at a time. A plain jump then convicted all that time, and the audit called only 96.7 to 98.6% of clean time good, where a fault test asks for 99%. Without the rule it is 99.4 to 99.7%.
-A share of 0.55 gave 99.3 to 99.5% on those three seeds, but we did not try it against the drift, and one false squeeze would still fail the test. The rule is kept as [a patch](../../experiments/squeeze/squeeze.patch).
+The page's layout is unchanged: the model had spare bits, and the inquest keeps the last firm round in its question while none is open.
 
-**Left to try.** Convict the squeezed rounds only if the contradiction missed by under a round trip, as a drift's does and a jump's does not.
+In the tester's trial, eight drifts left readings up to 617 ns outside their bound. None was audited good, and no stamp kept a false bound.
+
+**A fix that was undone.** We first let no round confirm anything while the interval was under three quarters of the best round trip. On real paths a sound proof is that narrow too, for up to 1.4 s at a time.
+A plain jump then convicted all that time, and the audit called only 96.7 to 98.6% of clean time good, where a fault test asks for 99%. That rule also needed a memory of the usual width, which a slow drift would have taught.
 
 | option that lost, on paper | why |
 |---|---|
 | Convict all the evidence that was refuted | On a shared oscillator that may be days, for one jump |
 | Confirm only if the exchange's middle is within the bound | A lopsided load would confirm nothing for as long as it lasts |
+| Reach back to the last exchange that moved the edge | That needs no share of the width. But on a shared oscillator an edge hardly ages, so it may have been minutes ago |
 
-**What that fix left.** An error within one direction's least delay looks just like an asymmetry. It stays unfound if that delay is under a quarter of the round trip, or if the drift is slow enough to be taken for the usual width.
-With round trips of 150 ns, one reading in that trial was 3 ns outside its bound in good time.
+**Cost.** A slight contradiction also takes back right readings, as far as the path had been slower than its best just before.
 
-**Test.** `Unseen.ADriftOutOfTheEnvelopeIsFoundWrongFromItsFirstFalseBound`, which also holds the stretch to begin no sooner than the drift, is expected to fail.
+**What it leaves.** An error within one direction's least delay looks just like an asymmetry. So a drift that turns back before any contradiction is never found, and part of one is missed on a path more lopsided than three to one.
+Until the contradiction comes, the audit calls those rounds good.
+
+**Tests.** `Unseen.ADriftOutOfTheEnvelopeIsFoundWrongFromItsFirstFalseBound` and `Unseen.SoIsOneOfASharedOscillatorOrOnALopsidedPath` also hold the stretch to begin no sooner than the drift. `Unseen.AJumpTakesBackOneRoundThoughNoExchangeHasBeenTightOfLate` guards against the undone fix's fault.

@@ -1,8 +1,8 @@
-# On a path where quick exchanges are rare, SYNCED can take over 3 s
+# On a path where quick exchanges are rare, SYNCED could take over 3 s
 
-**Found by** the simulator, on 3 of 38,000 drawn hosts. **Open.**
+**Found by** the simulator, on 3 of 38,000 drawn hosts.
 
-**How it shows.** On drawn path 1260881366, each direction jitters by 2.8 µs above a floor of 0.4 µs or more. One guest is SYNCED 3.54 s after its boot. Its readings are honest HOLDOVER meanwhile.
+**How it showed.** On drawn path 1260881366, each direction jitters by 2.8 µs above a floor of 0.4 µs or more. One guest is SYNCED 3.54 s after its boot. Its readings are honest HOLDOVER meanwhile.
 
 **Cause.** Only lucky exchanges prove 1 µs there, so the margin is short and must hold for a trial of 1 s. Each time that it runs low, the trial starts again. Ending the trial after 2 s, as on a quick path, brought that boot to 2.03 s.
 
@@ -15,12 +15,12 @@
 | unless SYNCED has been lost from a short margin | not run | not run | 1 |
 | the same, and only with 100 ns of room | 0 | 5 | 1 |
 
-**Fixed in part.** From 2.5 to 3 s after the first samples, the trial may be made up of pieces. The first column is for that one path, with 200 hosts of other luck.
+**A first fix.** From 2.5 to 3 s after the first samples, the trial could be made up of pieces. The first column is for that one path, with 200 hosts of other luck.
 
 | the pieces add up to | recoveries over 3 s, of 4,310 | avoidable dropouts on 1,000 drawn hosts |
 |---|---|---|
 | no such rule | 230 | 0 |
-| 2 s, which is kept | 68 | 0 |
+| 2 s, which was taken | 68 | 0 |
 | 1 s | 0 | 2 |
 | anything, from 2.7 s | not run | 4 on 400 hosts |
 
@@ -33,4 +33,6 @@ Path 700082 and the faults of seed 3867186335 were listed for a dropout just aft
 
 **The opposite also happens.** On 1 of 6,000 fresh drawn paths, seed 325239250, a guest entered on lucky exchanges at a bound of 880 ns, and dropped out 1.1 s later. The checker calls that avoidable. 0.5.0 has none on those paths.
 
-**Test.** `test_a_path_of_lucky_exchanges_is_synced_within_3_s`, in tests/sim/virtual/test_fleet.py, now holds. `test_that_path_is_synced_within_3_s_whatever_its_luck` is expected to fail.
+**Fix.** The 3 s now [come before the dropouts](../entering-in-time.md), and the trial is one second in pieces. On the ring, 100 hosts have no late recovery of 2,400, where they had 77 of 2,131.
+
+**Tests.** `test_a_path_of_lucky_exchanges_is_synced_within_3_s` and `test_that_path_is_synced_within_3_s_whatever_its_luck`, in tests/sim/virtual/test_fleet.py.

@@ -4,13 +4,17 @@
 
 **How it showed.** With a steered reference and a limit of 5 ppm, the margin is about 85 ms. Three guests beside such controllers had 9 dropouts in 8 s. Their rounds came up to 150 ms apart.
 
-**Cause.** The rescuer let a thread be 40 ms late, and rested for 40 ms between looks, whatever the margin. Its first look after a starvation began saw progress, and so cost a whole rest.
+**Cause.** The rescuer let a thread be 40 ms late, rested for 40 ms between looks, and waited 10 ms for a gap, whatever the margin. After each turn it began afresh. A turn for the main thread alone left the timing thread starved for all its length.
 
-**Fix.** Both times are an eighth of the margin, down to the 10 ms in which a controller that sleeps at all has done so. A guest with no margin waits as before.
+**Fix.** All three waits are at most an eighth of the margin, down to 1 ms. Once a thread has had to be lifted, the next turn begins as soon as one is due, and waits only 1 ms for a gap. The first gap ends that. The timing thread is part of every turn.
 
-**Open** for margins of about 40 ms or less. The tester of this fix found 5 ppm mended, but at 10 ppm guests were SYNCED for only 58 to 66% of the time. The rescuer's three waits of 10 ms still add up to about that margin.
-That tester also counted 500 interruptions a second at 5 to 10 ppm, and 35 on a default own oscillator, with 0.6.0 too.
+A first fix stopped at 10 ms for each wait. That mended 5 ppm, but at 10 ppm guests were still SYNCED for only 19 to 66% of the time. They now are for all of it.
 
-**Tests.** `Rescue.ComesSoonerForAShortMargin`. `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms` is expected to fail.
+**A wrong guess.** With a margin of 17 ms, guests still dropped out every few seconds, and we suspected the kernel's fair server. But guests on three cores dropped out at the same moments: other tasks held the daemon up.
+With a real-time daemon there was no dropout in 60 s.
 
-**Cost.** With a margin under 320 ms, the rescuer looks more often, up to 100 times a second, and such a controller is interrupted more often.
+**Tests.** `Rescue.ComesSoonerForAShortMargin`, `Rescue.KeepsRoundsOnTimeOnceItHasFoundAControllerThatNeverYields` and `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms`.
+The last takes the best of several tries, since a hypervisor stops a core for 20 ms every few seconds. The old rescuer fails all of them.
+
+**Cost.** A controller that never yields now gives way to every round. On a default own oscillator it is interrupted 150 times a second and loses 3.3% of its core, where it was 38 to 70 times and 1.1 to 1.6%.
+That also keeps [the check on the counter](own-oscillator-is-wrong-for-longer.md). With a margin under 35 ms, a round may interrupt a controller of 100 Hz that does yield.

@@ -1,4 +1,4 @@
-# Beside a controller that never yields, the agent saves nothing and answers only its owner
+# Beside a controller that never yields, the agent is slow to save, and to answer anybody but its owner
 
 Found in the review of the design of 0.4.0 (design-review.md).
 
@@ -26,7 +26,8 @@ it lends all of them its priority for 0.1 ms in every 2 ms, until they have been
 
 ## Open
 
-Calls at everybody's socket get no slices, since any user could then interrupt the controller 500 times a second. Nor do automatic saves and the event log.
+Calls at everybody's socket do not wake the rescuer, since any user could then interrupt a controller. They, automatic saves and the event log get one slice after [each turn](rescuer-is-too-slow-for-a-short-margin.md), as `Rescue.GivesTurnsToThreadsThatHaveNoPulse` shows.
+So they no longer wait for ever where the throttle is off. But the first turn can take 0.95 s to come, which is as long as the throttle takes.
 Slices alone would not mend saves: the first `cotime calibration save` took 0.89 s with them and 1.13 s without, in one run each. We think that a flush needs the kernel's own threads on that core, but did not trace it.
 The restart is out of the agent's reach, since systemd itself is starved.
 

@@ -1,4 +1,5 @@
-// A controller: real-time-loop PERIOD_NS WORK_NS PHASE_NS. It prints a line as it begins, and ends by itself.
+// A controller: real-time-loop PERIOD_NS WORK_NS PHASE_NS. It prints a line as it begins, and one for each
+// period in which the kernel stopped it. It ends by itself.
 #include <sched.h>
 
 #include <chrono>
@@ -6,6 +7,8 @@
 #include <span>
 #include <string>
 #include <thread>
+
+#include "platform/run_delay.h"
 
 int main(int count, char** words) {
   using std::chrono::nanoseconds;
@@ -17,9 +20,11 @@ int main(int count, char** words) {
   const nanoseconds work{std::stoll(arguments[2])};
   const nanoseconds phase{std::stoll(arguments[3])};
   const auto into_period = [&] { return (Clock::now().time_since_epoch() - phase) % period; };
+  cotime::platform::RunDelay run_delay;
   std::cout << '\n' << std::flush;
   for (const auto end = Clock::now() + std::chrono::seconds{30}; Clock::now() < end;) {
     std::this_thread::sleep_for(period - into_period());
+    if (run_delay.take() > std::chrono::milliseconds{40}) std::cout << "stopped\n" << std::flush;
     while (into_period() < work) {
     }
   }

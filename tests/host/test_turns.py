@@ -32,6 +32,7 @@ def start_loops(plant, cores, period_ns, share):
                          period_ns * number // len(cores), stdout=subprocess.PIPE)
              for number, core in enumerate(cores)]
     assert all(loop.stdout.readline() for loop in loops)
+    return loops
 
 
 def raised(daemon):
@@ -57,7 +58,7 @@ def boot_beside_loops(plant, cores, period_ns, share, *flags):
     for number, core in enumerate(2 * used):
         plant.boot(f"guest{number}", "--rescue-priority", 0, **tied_to([core]))
     wait_for(lambda: raised(plant.daemon) == 0, 20, "normal priority")
-    start_loops(plant, used, period_ns, share)
+    return start_loops(plant, used, period_ns, share)
 
 
 @pytest.mark.parametrize(("mode", "cores", "period_ns", "share"),

@@ -129,17 +129,29 @@ def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
     assert not breaches_on_that_path(tmp_path, "ring")
 
 
-def test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away(tmp_path):
+def recovery_with_the_daemon_often_away(tmp_path, hosts):
     text = """seconds = 12
 guests = 4
 event = [{kind = "delay", where = "hidden", direction = "to_host", ns = 700, jitter_ns = 37},
          {kind = "delay", where = "hidden", direction = "to_guest", ns = 500, jitter_ns = 11},
          {kind = "gaps", process = "host", ms = [10, 300], share = 0.3},
          {kind = "pause", counter = "frozen", at = 5, until = 5.5}]"""
-    sim(written(tmp_path, text), "--virtual", "--seed", 1, "--hosts", 20, "--out", tmp_path)
+    sim(written(tmp_path, text), "--virtual", "--seed", 1, "--hosts", hosts, "--out", tmp_path)
     promises = json.loads((tmp_path / "report.json").read_text())["promises"]
-    assert not any(promise["breaches"] for promise in promises.values())
-    assert promises["recovery_3s"]["held"] and promises["recovery_3s"]["checked"]
+    assert {name for name, promise in promises.items() if promise["breaches"]} <= {"recovery_3s"}
+    assert promises["recovery_3s"]["checked"]
+    return promises["recovery_3s"]
+
+
+def test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away(tmp_path):
+    assert recovery_with_the_daemon_often_away(tmp_path, 20)["held"]
+
+
+@known_bug("slow-path-and-absent-daemon-enter-late")
+def test_and_synced_then_lasts_for_a_second_on_every_such_host(tmp_path):
+    recovery = recovery_with_the_daemon_often_away(tmp_path, 100)
+    with the_bug():
+        assert recovery["held"]
 
 
 def test_a_change_of_rate_in_a_pause_causes_no_overshoot(tmp_path):
