@@ -24,14 +24,15 @@ class Sleeper {
   // Returns 0 or an errno.
   int sleep_to(std::int64_t deadline) {
     const std::int64_t now = program_now(CLOCK_MONOTONIC);
-    if (rhythm_.note(deadline)) learn(deadline, now);
+    const bool is_new = rhythm_.note(deadline);
+    if (is_new) learn(deadline, now);
     if (has_no_loop_at(expiry_) && expiry_.has_in_period(deadline) && loop_.period() % expiry_.period == 0)
       return sleep_plainly(deadline + (counts_from_expiry() ? expiry_.delay : 0));
     // The other sleeps of each period are as exact, but only one is the tick.
     const bool is_tick = loop_.continues_at(deadline);
     if (is_tick) last_tick_ = deadline;
     if (is_tick || counts_from_tick(deadline)) return wait(deadline, is_tick);
-    loop_.count_off_schedule();
+    if (is_new) loop_.count_off_schedule();
     return sleep_plainly(deadline);
   }
 

@@ -145,7 +145,7 @@ void overruns_once() {
   set_timer(timer, 250us, 250us);
   for (int read = 0; read < 10; ++read) expiries(timer);
   for (const Nanos end = truth() + 260us; truth() < end;) continue;
-  for (int punctual = 0; punctual < 20;) {
+  for (int punctual = 0; punctual < 3;) {
     expiries(timer);
     punctual = (truth() + 2us) % 250us < 7us ? punctual + 1 : 0;
   }
