@@ -43,7 +43,7 @@ void begin_second_zero(Board& board, Cast& cast) {
 void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& throttles,
           Recorder& recorder) {
   Progress progress(setting.scenario);
-  setting.placement.keep_time(true);
+  setting.placement.keep_time(Placement::Duty::kWatching);
   begin_second_zero(setting.board, cast);
   for (Nanos next_look = Recorder::kPeriod;;) {
     throw_if_interrupted();
@@ -59,12 +59,14 @@ void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& t
     } else if (now < cue) {
       std::this_thread::sleep_for(std::min({cue, next_look, next_throttle}) - now);
     } else if (cue < setting.scenario.length) {
+      setting.placement.keep_time(Placement::Duty::kActing);
       conductor.act();
+      setting.placement.keep_time(Placement::Duty::kWatching);
     } else {
       break;
     }
   }
-  setting.placement.keep_time(false);
+  setting.placement.keep_time(Placement::Duty::kNone);
   throttles.finish();
   recorder.look();
   progress.finish();

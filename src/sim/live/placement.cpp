@@ -148,8 +148,9 @@ std::vector<int> Placement::guest_cores(std::size_t guest) const {
   return scenario_.guests[guest].pinned ? std::vector{shared_[guest % shared_.size()]} : shared_;
 }
 
-void Placement::keep_time(bool on) const {
-  if (!scenario_.has_scheduling_groups() || !spare_.empty()) return;
+void Placement::keep_time(Duty duty) const {
+  if (!spare_.empty()) return;
+  const bool on = duty == Duty::kActing || (duty == Duty::kWatching && scenario_.has_scheduling_groups());
   const sched_param priority{.sched_priority = on ? 1 : 0};
   ::sched_setscheduler(0, (on ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK, &priority);
 }

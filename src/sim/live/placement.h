@@ -39,7 +39,10 @@ class Placement {
 
   // Where the simulator shares a full host's cores, it would be one group among hundreds, and its faults
   // would be late. This puts the calling thread, but not its children, above them if that is allowed.
-  void keep_time(bool on) const;
+  // So it is on any host while it deals a fault, since it would wait in turn with each guest that it
+  // launches.
+  enum class Duty : std::uint8_t { kNone, kWatching, kActing };
+  void keep_time(Duty duty) const;
 
   [[nodiscard]] const HostFacts& facts() const { return facts_; }
 
