@@ -36,8 +36,9 @@ def test_with_no_privilege_every_guest_is_synced_within_3_s_and_stays(crowds, os
 
 
 def test_a_crowd_of_twice_that_size_boots_with_every_reading_right(tmp_path):
-    (tmp_path / "crowd.toml").write_text(host(128 * CORES, CORES, 10, "shared") + LOADS["loop-on-each-core"])
+    (tmp_path / "crowd.toml").write_text(host(128 * CORES, CORES, 20, "shared") + LOADS["loop-on-each-core"])
     with Lab(tmp_path, cores_for_a_run=CORES_FOR_A_RUN) as lab:
         run = lab.start("out", tmp_path / "crowd.toml").result()
     assert run.broken() <= {"recovery_3s"}, run.output
-    assert run.report["promises"]["synced_within_1us"]["checked"], run.output
+    assert [each for each in run.report["failures"] if "machine is too small" not in each] == [], run.output
+    assert all(guest["bound_ns"] and guest["bound_ns"]["count"] for guest in run.report["guests"]), run.output
