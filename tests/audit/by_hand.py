@@ -21,7 +21,7 @@ from programs import REAL_TIME, UNPRIVILEGED, Program, Session, follow, now_ns, 
 from timeline import LOSSES, selects
 
 REFUSED = (2, 3)
-CLAIMS_CONTAINER = 96  # Its place in a region.
+CLAIMS_BOOT = 80  # Its place in a region.
 AGENT_KEYS = ("sync_hz", "max_unchecked_s", "envelope_step_ppm", "lane_floor_to_host_ns")
 
 
@@ -139,10 +139,10 @@ class Machine:
             (state / "last-page").unlink(missing_ok=True)
         files.delete(self.places.file("page_folder", guest))
         self.places.file("page_folder", guest).mkdir(parents=True, exist_ok=True)
-        # So do its namespaces. A real guest's region would name another container than the new agent's.
+        # A real guest's region would name another boot than the new agent's.
         with suppress(FileNotFoundError), self.places.file("region", guest).open("r+b") as region:
-            if len(os.pread(region.fileno(), 8, CLAIMS_CONTAINER)) == 8:
-                os.pwrite(region.fileno(), bytes(8), CLAIMS_CONTAINER)
+            if len(os.pread(region.fileno(), 8, CLAIMS_BOOT)) == 8:
+                os.pwrite(region.fileno(), bytes(8), CLAIMS_BOOT)
 
     def mark(self, event, guests):
         """The guests whose marks were acknowledged. The tool is of the daemon's release."""
