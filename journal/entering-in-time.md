@@ -35,6 +35,8 @@ The last row shows what no rule of entry can mend. It also overshot, by up to 5.
 The second row failed a test against flapping, with 11 dropouts where 5 are allowed: a path that is good for 1.4 s in every 2.2 earned its way in again and again.
 The one late recovery of *mixed* has two markers and two outages in 8 s, on a path whose bound is over 800 ns.
 
+The first version [took a pause for a busy host](bugs/pause-is-taken-for-a-busy-host.md), which none of these loads showed.
+
 ## What it costs
 
 | fresh seeds | recoveries over 3 s | dropouts | within 2 s of entering, with no fault | the worst guest's mean time outside |

@@ -39,6 +39,9 @@ Such agents also warn that a sound disk has timed out, since that limit counts t
 So the weight helps, and is not enough. The main thread used 8 to 16 ms, in 8 to 21 turns. At 64 to a core it never waited over 1.5 s for a core.
 The rest of a slow start is sleep, or the delay of the measuring script, which shared the cores. We did not trace whether it sleeps for its own threads or for a lock that a starved neighbour holds.
 
+**What is beyond any design.** An agent that shares its guest with one loop gets 23 ms of CPU in 3 s at 64 guests to a core, and 2.9 ms at 512. On a VM whose other cores were full, the main threads of 48 starts used 15 to 21 ms, and waited 1.3 to 2.3 s for a core.
+The slowest starts of those three runs took 2.9 to 3.7 s. So 512 to a core leaves about the time to load a program, but 64 is only a matter of a cheaper start.
+
 **Not tried.** The start could do without the thread that asks for a priority. Its other hand-offs measure the TSC, or keep a hung disk from stopping it.
 
 **Test.** tests/guest/test_dense_start.py is expected to fail. It has 512 guests on one core, so that it fails every time.

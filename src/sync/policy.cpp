@@ -53,6 +53,7 @@ void Policy::restart() {
   synced_since_.reset();
   last_sampled_.reset();
   last_asked_.reset();
+  outage_ended_.reset();
   acquisition_ = {};
   lock_.restart();
   useful_ = {};
@@ -77,7 +78,7 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
     lock_.lost(now - *synced_since_, sampled_margin_);
     synced_since_.reset();
   }
-  heed_gap(gap, last_asked_ ? now - *last_asked_ : kUnbounded, round.sampled());
+  heed_gap(now, gap, round.sampled());
   if (round.asked || round.sampled()) last_asked_ = now;
   shared_ = rests_on_shared(current);
   if (shared_) last_shared_ = current.target;
@@ -99,16 +100,18 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
 }
 
 // Gaps are ordinary on a full host. One that the margin outlasted takes nothing away.
-void Policy::heed_gap(Nanos gap, Nanos silence, bool sampled) {
+void Policy::heed_gap(RawTime now, Nanos gap, bool sampled) {
   const bool outlasted = synced_since_ || (last_sampled_ && gap <= sampled_margin_);
   if (sampled && last_sampled_)
     jitter_ += (std::min(std::chrono::abs(gap - period_), kLate) - jitter_) / kJitterSmoothing;
   // A young proof has hardly any margin, but a gap only lengthens the span that it rests on.
-  if (!outlasted && silence > kRideThrough + period_) {
+  if (!outlasted && (!last_asked_ || now - *last_asked_ > kRideThrough + period_)) {
+    outage_ended_ = now;
     acquisition_.restart();
     lock_.outage();
     useful_ = {};  // The path may have changed meanwhile.
   } else if (sampled) {
+    gap = std::min(gap, now - outage_ended_.value_or(now - gap));  // An outage says nothing of the host's load.
     const Nanos overdue = std::clamp(gap - period_ - kLate, 0ns, kRideThrough);
     twice_overdue_ = std::max(std::min(overdue, most_overdue_), twice_overdue_ - gap / kGapMemory);
     most_overdue_ = std::max(overdue, most_overdue_ - gap / kGapMemory);

@@ -60,7 +60,7 @@ class Policy {
   }
 
  private:
-  void heed_gap(Nanos gap, Nanos silence, bool sampled);
+  void heed_gap(RawTime now, Nanos gap, bool sampled);
   [[nodiscard]] clock::ClockModel keep_lock(const clock::ClockModel& current, const Round& round,
                                             const Margin& margin, double aim);
   [[nodiscard]] clock::ClockModel seek_lock(const clock::ClockModel& current, const Round& round,
@@ -75,6 +75,7 @@ class Policy {
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
   std::optional<RawTime> last_asked_;
+  std::optional<RawTime> outage_ended_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.
   // These tell of the host, so a restart keeps them.
   Nanos jitter_{};         // Of the spans between sampled rounds.

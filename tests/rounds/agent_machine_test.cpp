@@ -375,6 +375,19 @@ TEST(AgentMachine, ADaemonThatLivesAndSeldomAnswersDoesNotStartThe3SecondsAgain)
   EXPECT_GT(world.margin(), 0ns);
 }
 
+TEST(AgentMachine, APauseIsNotTakenForABusyHostThoughTheFirstRoundAfterItGoesUnanswered) {
+  World world;
+  world.run_for(3s);
+  world.answers = [] { return false; };
+  const Nanos usual = std::exchange(world.guest_latency, 30s);
+  world.run_rounds(1);
+  ASSERT_EQ(world.margin(), 0ns);
+  world.answers = [] { return true; };
+  world.guest_latency = usual;
+  world.run_for(500ms);
+  EXPECT_GT(world.margin(), 0ns);
+}
+
 TEST(AgentMachine, ObeysTheRateLimit) {
   World world(kTick / 4);
   world.host.least_period = kTick * 3 / 2;
