@@ -45,3 +45,4 @@ The slowest starts of those three runs took 2.9 to 3.7 s. So 512 to a core leave
 **Not tried.** The start could do without the thread that asks for a priority. Its other hand-offs measure the TSC, or keep a hung disk from stopping it.
 
 **Test.** tests/guest/test_dense_start.py is expected to fail. It has 512 guests on one core, so that it fails every time.
+The case of 64 to a core is `experiments/agent_start/test_dense_boot.py`, whose one run on a full VM took 5.0 s. It is not among the tests, since a quiet machine may pass it.

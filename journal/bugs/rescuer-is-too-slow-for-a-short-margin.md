@@ -14,7 +14,7 @@ A first fix stopped at 10 ms for each wait. That mended 5 ppm, but at 10 ppm gue
 With a real-time daemon there was no dropout in 60 s.
 
 **Tests.** `Rescue.ComesSoonerForAShortMargin`, `Rescue.KeepsRoundsOnTimeOnceItHasFoundAControllerThatNeverYields` and `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms`.
-The last takes the best of several tries, since a hypervisor stops a core for 20 ms every few seconds. The old rescuer fails all of them.
+The last asks for four clean seconds of seven, and leaves out those in which a guest with no controller dropped out too. That is because our hypervisor, when it is busy, stops a core for 20 ms every few seconds. The old rescuer has no clean second.
 
 **Cost.** A controller that never yields now gives way to every round. On a default own oscillator it is interrupted 150 times a second and loses 3.3% of its core, where it was 38 to 70 times and 1.1 to 1.6%.
 That also keeps [the check on the counter](own-oscillator-is-wrong-for-longer.md). With a margin under 35 ms, a round may interrupt a controller of 100 Hz that does yield.

@@ -111,7 +111,8 @@ void Policy::heed_gap(RawTime now, Nanos gap, bool sampled) {
     lock_.outage();
     useful_ = {};  // The path may have changed meanwhile.
   } else if (sampled) {
-    gap = std::min(gap, now - outage_ended_.value_or(now - gap));  // An outage says nothing of the host's load.
+    gap =
+        std::min(gap, now - outage_ended_.value_or(now - gap));  // An outage says nothing of the host's load.
     const Nanos overdue = std::clamp(gap - period_ - kLate, 0ns, kRideThrough);
     twice_overdue_ = std::max(std::min(overdue, most_overdue_), twice_overdue_ - gap / kGapMemory);
     most_overdue_ = std::max(overdue, most_overdue_ - gap / kGapMemory);

@@ -47,18 +47,24 @@ def synced_without_yielding(plant, seconds=4):
 @needs_real_time
 def test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms(plant):
     plant.start_daemon(**on(CORES[:1], 1))  # Any other task could hold it up for that long.
-    plant.boot("press", "--oscillator", "own", "--envelope-step-ppm", 50, **on(CORES[-1:]))
+    for name, core in ("press", CORES[-1]), ("control", CORES[1]):
+        plant.start_agent(name, "--oscillator", "own", "--envelope-step-ppm", 50, **on([core]))
 
-    def stays_synced():
-        plant.wait_until("press", "SYNCED")
-        return min(synced_without_yielding(plant, 1)) == SAMPLES_PER_LINE
+    def judged_seconds():
+        """A hypervisor below may stop the daemon for as long as that margin. The control shows that."""
+        for _ in range(30):
+            for name in plant.agents:
+                plant.wait_until(name, "SYNCED")
+            before = plant.in_guest("control", "status")["dropouts"]
+            clean = min(synced_without_yielding(plant, 1)) == SAMPLES_PER_LINE
+            if clean or plant.in_guest("control", "status")["dropouts"] == before:
+                yield clean
 
-    # In any one try, a hypervisor below may stop a core for as long as that margin.
     with StolenTime(CORES) as stolen:
-        stayed = any(stays_synced() for _ in range(20))
-    if not stayed:
-        require_quiet_machine(stolen.frozen_s())
-    assert stayed
+        seconds = list(itertools.islice(judged_seconds(), 7))
+    print(seconds)
+    with unless_time_was_stolen(stolen.frozen_s()):
+        assert sum(seconds) >= 4  # It may stop the sampler's core too.
 
 
 @needs_real_time

@@ -5,6 +5,7 @@ import time
 
 import pytest
 from known_bug import known_bug, the_bug
+from stolen_time import StolenTime, unless_time_was_stolen
 from test_real_time_loops import CORES, on
 from test_turns import boot_beside_loops, may_be_real_time  # noqa: F401
 
@@ -28,7 +29,10 @@ def stops_of_two_controllers(plant, period_ns, share, seconds):
 @pytest.mark.parametrize("period_ns", [125_000, 10_000_000])
 def test_the_daemons_turns_stop_no_controller_that_takes_85_percent(plant, period_ns):
     # A hypervisor below that takes a core during a turn looks like one stop.
-    assert stops_of_two_controllers(plant, period_ns, 0.85, 6) <= 1
+    with StolenTime(CORES) as stolen:
+        stops = stops_of_two_controllers(plant, period_ns, 0.85, 6)
+    with unless_time_was_stolen(stolen.frozen_s()):
+        assert stops <= 1
 
 
 @known_bug("turns-tip-the-kernels-throttle")
