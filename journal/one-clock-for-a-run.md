@@ -63,6 +63,14 @@ Two guests as processes, with each loop under `SCHED_FIFO` on a core of its own,
 
 Below the 50 µs thread, the servo thread slept to 0 to 5 of its 3,000 ticks in 0.6.0, to 2,998 or more in the first form, and to all in the final run. A base thread on the same core and tick runs first, which is where the microseconds come from.
 
+After the later fixes to pulses and timers, we ran it again: three times 2 s each, on a machine with a load of over 100.
+
+| median skew and p99, µs | 0.6.0 | then |
+|---|---|---|
+| cyclictest | 0.27 (21), 0.22 (2.8), 0.23 (21) | 0.35 (4.0), 0.21 (2.4), 0.22 (2.0) |
+| the servo thread below 250 µs | 2.6 (61), 4.4 (44), 3.4 (81) | 2.8 (259), 3.8 (38), 3.7 (103) |
+| below 50 µs | it did not run | 3.8 (205), 8.0 (301), 6.0 (262) |
+
 ## The cost
 
 - A second loop finds itself late by up to a period. After a move it may have one long period.

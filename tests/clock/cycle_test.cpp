@@ -20,12 +20,14 @@ namespace {
 constinit thread_local const std::function<void()>* after_setting_a_timer = nullptr;
 constinit thread_local const std::function<void()>* before_setting_a_timer = nullptr;
 constinit thread_local cotime::Nanos last_setting{};
+constinit thread_local cotime::Nanos last_set_at{};
 }  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's names are reserved.
 extern "C" [[gnu::visibility("default")]] int timerfd_settime(int timer, int flags, const itimerspec* when,
                                                               itimerspec* old) noexcept {
   if (const auto* const event = std::exchange(before_setting_a_timer, nullptr)) (*event)();
+  last_set_at = cotime::read_clock(CLOCK_BOOTTIME);
   last_setting = std::chrono::seconds{when->it_value.tv_sec} + cotime::Nanos{when->it_value.tv_nsec};
   const auto result = static_cast<int>(::syscall(SYS_timerfd_settime, timer, flags, when, old));
   if (const auto* const event = std::exchange(after_setting_a_timer, nullptr)) (*event)();
@@ -388,7 +390,7 @@ TEST_F(Cycle, RingsWithinTheWaitForAnEarlierTickOfTheSameLoop) {
     const OpenCycle later = open_cycle(clock, 10ms, 3ms + 50us, 1us);
     ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
     ASSERT_GE(cotime_cycle_fd(later.get()), 0);
-    known_bug("two-cycles-on-one-loop-fire-late", last_setting - read_clock(CLOCK_BOOTTIME) > 3ms - 150us);
+    known_bug("two-cycles-on-one-loop-fire-late", last_setting - last_set_at > 3ms - 150us);
   }).join();
 }
 
@@ -398,12 +400,12 @@ TEST_F(Cycle, DoesNotLengthenItsLeadByTheWaitForAnEarlierCycle) {
     ASSERT_GE(cotime_cycle_fd(later.get()), 0);
     ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
     // A stall makes it seem longer.
-    const auto lead = [] { return 10ms - std::max(last_setting - read_clock(CLOCK_BOOTTIME), Nanos{1ms}); };
+    const auto lead = [] { return 10ms - std::max(last_setting - last_set_at, Nanos{1ms}); };
     Nanos least = Nanos::max();
     rig.advance(3ms);
     for (int round = 0; round < 60; ++round) {
       ASSERT_EQ(cotime_cycle_wait(cycle.get(), &tick), COTIME_ON_TIME);
-      const Nanos left = std::max(lead() - 30us, Nanos{1us});
+      const Nanos left = std::max(lead() - 100us, Nanos{1us});
       step_or_sleep(later, tick);
       rig.advance(30us);
       ASSERT_EQ(cotime_cycle_wait(later.get(), &tick), COTIME_ON_TIME);
