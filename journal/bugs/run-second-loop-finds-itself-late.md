@@ -12,4 +12,6 @@ A clock for each thread hid that, and made time go back between them.
 A timed wait or one-shot timer that counts from such a loop's deadline therefore ends too soon after its tick. We gave those the loop's delay, as its sleeps get, and took that out again.
 Nothing in a deadline says what it counts from: a tester's time-out of 2 ms from now lasted 32, and a wait until just before the next deadline made its loop skip every other one.
 
-**Test.** `test_each_loop_finds_itself_punctual` and `test_a_second_loops_pulse_keeps_its_width_however_it_is_ended` are expected to fail.
+A loop that this lateness makes skip its deadlines steps the clock until it is punctual. A faster loop then has a tick twice for each of its periods in that step. The only other choice leaves the first off the schedule.
+
+**Test.** Three of tests/run/test_open_bugs.py are expected to fail.

@@ -171,6 +171,16 @@ def refclock(path, patience=10):
         yield lambda: struct.unpack("qqdiiii", listener.recv(64))[4]
 
 
+def test_the_feed_is_quick_enough_to_follow_a_gentle_slew(plant):
+    start_other_host(plant)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
+        listener.bind(str(plant.folder / "feed.sock"))
+        listener.settimeout(10)
+        times = [struct.unpack_from("qq", listener.recv(64)) for _ in range(60)]
+    gaps = sorted(b[0] - a[0] + (b[1] - a[1]) / 1e6 for a, b in zip(times, times[1:]))
+    assert gaps[10] < 0.05
+
+
 def test_a_pending_leap_second_is_passed_on(plant):
     start_other_host(plant, OTHER_LEAP="1")
     with refclock(plant.folder / "feed.sock") as leap:

@@ -156,6 +156,7 @@ void several_sleeps() {
 void crowded() {
   const Nanos others = 1ms * std::stol(arguments[0]);
   loop_beside(time_with_phase(others, 500us), others);
+  const Nanos before = lead();
   Nanos deadline = time_with_phase(20ms, 4ms);
   loop(deadline, 20ms, 3);
   for (int unbroken = 0; unbroken < 10 || (truth() + 2us) % 20ms > 200us;) {
@@ -164,6 +165,7 @@ void crowded() {
     unbroken = skipped == 0 ? unbroken + 1 : 0;
     sleep_to(deadline += (skipped + 1) * 20ms);
   }
+  ::dprintf(STDOUT_FILENO, "%ld\n", (lead() - before) / others);  // The periods that the other has gained.
 }
 
 // Its tick is 6 ms after its deadline.

@@ -37,15 +37,16 @@ def test_each_loop_finds_itself_punctual(press):
 
 @known_bug("run-tight-loop-wakes-late")
 def test_a_loop_with_little_to_spare_is_on_time(press):
-    def report(period):
+    def share_on_time(period):
         controller = Controller(press, ["--period", "1ms", "--tolerance", "1us"], [f"sleep:{period}"])
         controller.next_ticks(2000, 1, period)
-        return controller.finish()["loops"][0]
+        [loop] = controller.finish()["loops"]
+        return loop["on_time"] / (loop["on_time"] + loop["late"])
 
-    assert report(MS)["on_time"] > 0
-    loop = report(125_000)
+    roomy, tight = share_on_time(MS), share_on_time(125_000)
+    assert roomy > 0
     with the_bug():
-        assert loop["on_time"] > loop["late"]
+        assert tight > roomy / 2 + 0.01
 
 
 @known_bug("run-direct-deadlines-are-not-moved")
@@ -76,3 +77,10 @@ def test_a_second_loops_pulse_keeps_its_width_however_it_is_ended(press, way):
         with the_bug():
             assert "cut short" not in result.stderr
         assert result.returncode == 0, result.stderr
+
+
+@known_bug("run-second-loop-finds-itself-late")
+def test_a_loop_that_makes_room_gives_no_faster_one_a_tick_twice(press):
+    gained = run(*under_run(press, "--period=1ms", PREFIX / "tests/sleep_cases", "crowded", 1), timeout=60)
+    with the_bug():
+        assert int(gained.stdout) == 0

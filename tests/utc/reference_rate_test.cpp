@@ -75,6 +75,12 @@ TEST_F(SteeredRate, GuestsAllowForASlewThatLooksLikeACorrection) {
   known_bug("slew-is-served-and-saved", limit() >= 11);
 }
 
+TEST_F(SteeredRate, AndForASlowSlewOfAClockThatWasNotSteered) {
+  run(0, 1h);
+  break_to(40, 1s);
+  known_bug("slew-is-served-and-saved", limit() >= 21);
+}
+
 TEST_F(SteeredRate, TheEndOfASlewInWhichItStartedWidensNothing) {
   run(500, 3s);
   break_to(20, 1s);
