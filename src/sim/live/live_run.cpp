@@ -112,6 +112,7 @@ Evidence run_live(const Scenario& scenario, const LiveOptions& options,
   Throttles throttles(setting, cast, evidence);
 
   play(setting, cast, conductor, throttles, recorder);
+  evidence.overrun = board.now() - scenario.length;
   conductor.finish();
   end_applications(setting, cast, recorder);
   recorder.ask_last_questions();

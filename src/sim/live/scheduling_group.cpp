@@ -63,7 +63,7 @@ SchedulingGroup::SchedulingGroup(const std::vector<int>& cores, Understudies& un
   const pid_t simulator = ::getpid();
   leader_ = Child::fork("cotime-group", [&] {
     ::prctl(PR_SET_CHILD_SUBREAPER, 0);
-    become_group(cores);
+    if (!cores.empty()) become_group(cores);
     const sigset_t set = only_cue();
     ::sigprocmask(SIG_BLOCK, &set, nullptr);
     for (std::size_t made = 0;; ++made) {

@@ -21,7 +21,7 @@ class SchedulingGroup {
   using Understudies = std::array<std::atomic<pid_t>, kRoles>;  // Zero until one is ready.
 
   // The caller must be a subreaper, and `understudies` in shared memory. The roles see the rest of its
-  // memory as it is now.
+  // memory as it is now. With no `cores`, they stay in the caller's group.
   SchedulingGroup(const std::vector<int>& cores, Understudies& understudies, const Roles& roles);
 
   void await_readiness() const;

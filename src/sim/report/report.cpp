@@ -186,7 +186,7 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
           {{"on_time", guest.firings[0]}, {"late", guest.firings[1]}, {"untrusted", guest.firings[2]}}},
          {"lateness_ns", json_of(guest.lateness)},
          {"scheduler_delay_ns", json_of(guest.scheduler_delay)},
-         {"agent", json_of(evidence.guests.at(number).agent, scenario.length)}});
+         {"agent", json_of(evidence.guests.at(number).agent, scenario.length + evidence.overrun)}});
     guests.back().update(availability_of(guest));
   }
   return guests;
@@ -389,8 +389,8 @@ Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict
        {{"one_thread", json_of(verdict.firing_pairs[0])}, {"two_threads", json_of(verdict.firing_pairs[1])}}},
       {"faults", faults_of(scenario, evidence)},
       {"rates_per_s", evidence.is_virtual ? Json() : rates_of(scenario, verdict)},
-      {"daemon", json_of(evidence.daemon, scenario.length)},
-      {"agents", json_of(all_agents(evidence), scenario.length)},
+      {"daemon", json_of(evidence.daemon, scenario.length + evidence.overrun)},
+      {"agents", json_of(all_agents(evidence), scenario.length + evidence.overrun)},
       {"guests", std::move(guests)}};
 }
 
