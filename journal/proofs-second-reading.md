@@ -1,62 +1,132 @@
 # A second reading of the proofs and attempts
 
-A bug may stay open only after a real attempt or a proof, which someone else has judged. The tester of the library wrote these verdicts, at ef115d15, from the bugs' files and the code. Nothing was run for them.
-Each name is a file in [bugs/](bugs). Some of those bugs have been fixed since, as their files say.
+A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of 43ad7caf. Each name is a file in [bugs/](bugs).
+The verdicts are model-labelled, by readers that wrote none of the code, from those files and the code. Nothing was run for them, so the files' measurements, and what they say of other programs, are taken as given.
 
-## Accepted
+A *proof* shows that no fix can be whole without breaking a promise. A *real attempt* was built and run, and leaves room for a better idea. A row is not accepted if a plain case of it has neither.
 
-**translation-lags-a-step.** Accepted. The guest's memory cannot change before something on the host has run, and a step may have any size. Only the 20 ms is a choice. The file's second claim, that a slight breach can make a far deadline's bound false for longer, is sound too, but the README's row leaves it out.
+## Accepted as a proof
 
-**bridge-cannot-see-between-steps.** Accepted. A stamp is a bare number, and the kernel's notice has neither a count nor a size, so both passes give the bridge the same input. The only safe rule ends a bridge at its first step. The manual should not promise without reserve that a time which came twice has no bound.
+**unannounced-jump-is-synced-and-wrong.** Between two rounds, a counter that jumped reads like one that ran. That proves that some wrong time exists. Its length is a choice of the rate of rounds.
 
-**both-copies-lost-unreported.** Accepted for two empty disks and a new region: that is a first start, and any witness is one more copy. It does not cover a loss of the two records alone, with the region or an event log left. The row should say which is meant.
+**large-step-of-rate-outruns-a-round-trip.** Between rounds a reader has only the counter, so the excess is the step times the gap, whatever the design.
 
-**large-step-of-rate-outruns-a-round-trip.** Accepted. Between rounds a reader has only the counter, so the excess is the step times the gap, whatever the design. The manual's sentence cannot be kept. It should give that product, with the real gap on a busy host.
+**moved-tsc-is-seen-only-afterwards.** The marker would have to come first, and Linux tells of each of these events only afterwards.
 
-**earlier-agents-save-is-outranked.** Accepted. One of the histories runs only programs of 0.4.0, which no change here can reach.
+**upgrade-checks-the-reference-coarsely.** In what 0.6.0 leaves, a small fault and a plain slew are the same. Doubting every upgrade was built, and dropped every guest.
 
-**audit-misses-an-observer-that-read-ahead.** Accepted. A reader that can write and send nothing leaves no trace, and the agent saw no jump. A report through the socket would help other observers, but cannot close it.
+**translation-lags-a-step.** The guest's memory cannot change before something on the host has run, and a step may have any size. Only the 20 ms is a choice.
 
-**member-can-move-the-clock.** Accepted. An honest reading in a leap writes the same word as a false one, and order forbids ignoring it. The value near 2^62 that `new-epoch --force` cannot mend is outside the proof: it is an ordinary bug, still to be traced.
+**slight-breach-misleads-deadlines.** A small enough excess gives the same looks as a sound clock for any length of time. The one cure, a wider bound for all, was built, and cut the reach of a SYNCED deadline from 0.7 s to 70 ms.
 
-**member-reads-below-an-observer.** Accepted: the two histories do look alike to a member, and with a gap of seconds either answer breaks the brief. With a live agent, though, the gap is one round, and a lead of that size is gone well within 3 s. There only the project's own 67 µs stands in the way, so that part is a choice.
+**bridge-cannot-see-between-steps.** A stamp is a bare number, and the kernel's notice has neither a count nor a size, so both passes give the bridge the same input. The only safe rule ends a bridge at its first step.
 
-**rescan-brings-back-removed-devices.** Accepted as a real attempt. Removing again what a rescan found was built, measured, and did worse harm. It is no proof, and claims none.
+**jump-back-without-a-date.** What is left concerns observers. After such a jump, a true record of an observer's reading looks like a false one. To believe it would let any user stop the clock.
 
-**own-oscillator-is-wrong-for-longer.** Accepted as a real attempt: with both slowdowns gone, half of the jumps still outlasted 9 ms. An agent that is not run cannot look. A model that expires 9 ms after its exchange would keep the figure, but would end holdover. So the manual's 9 ms needs its condition. The same trial with a real-time agent is missing.
+**member-can-move-the-clock.** An honest reading in a leap writes the same word as a false one, and order forbids ignoring it.
 
-## Accepted in part
+**handles-disagree-after-a-loss.** No file that the packaged agent can reach has seen the time that was read. An agent with all of root's rights could narrow that, by reading the lost ceiling through `/proc`.
 
-**stamps-lose-their-bound-before-a-handover.** Accepted for a lost region, and for a handle opened after a loss with no agent. Not for a cut page under a running agent, which still has the whole history in memory. Left to try: let `cotime_convert` wait briefly for the handover, or lend the history in a sealed memfd, which has no name and cannot be cut. Two of the objections rest on 0.4.0's layout and agent, which are no longer served.
+**both-copies-lost-unreported.** Two empty disks and a new region are a first start, and any witness is one more copy.
 
-**stranded-handle-stands.** Accepted that a handle which can open nothing new cannot keep order with the others. That it stands still is a choice: it is already unbounded and in a private epoch, and an earlier fix did run on. Left to try: run on, and pay with a longer private epoch after a leap.
+**earlier-agents-save-is-outranked.** One of the histories runs only programs of 0.4.0, which no change here can reach.
 
-**plugged-memory-ends-an-attached-vm.** Accepted for a VM that is already running. For one that starts cold, nothing was built. Left to try: the hook refuses to start a definition that is at risk, and names the cure.
+**audit-misses-a-late-follower.** The witnesses that the first proof left out are now asked. What remains needs the state folder to be lost too. With `daemon.lock` also gone, that is a first launch in every file.
+With the lock left, an agent without root has the daemon's doubt but no means to end it. To say good there is a choice.
 
-**audit-misses-a-late-follower.** Accepted only where the daemon is down as well. "No name or descriptor leads to those files" is untrue of a running daemon, which has the deleted region mapped, as every old handle does. Left to try: it keeps a descriptor and asks for a lease, as deleted-region-passes-for-a-shutdown proposes. The state folder could also say whether the last agent was killed, which no shutdown does. A new container beside applications that live on has no proof, and is not in the README's row.
+**transparent-clock-cannot-be-asked.** Such a ptp4l answers nothing, so it looks like one whose replies cannot arrive. Calling both unknown was built, and gave a false all-clear.
+
+**daemon-with-no-priority-misses-its-guests.** A bare hand-over on one core took 2.62 µs at best, and SYNCED needs 1.87. That holds for the hardware that was measured.
+
+**lucky-guest-enters-too-soon.** With delays that are drawn afresh, no finite trial rules out a run of slow ones. A longer trial was built, and left all 9 dropouts. Their number is a choice: it rose when the 3 s were put first.
+
+**clock-drifts-through-a-wide-proof.** Two truths inside the proof cross, and no reading stays on the right side of both. Leaving the proof first was built, and only hid the crossing.
+
+**undated-leap-takes-twice-its-length.** Order needs a leap that was read, so no clock is SYNCED before the reference has caught up. The factor of two is a choice, so that timers go on.
+
+**wide-envelope-is-never-synced.** A true bound must grow by the declared step, and so passes 1 µs before the next round.
+
+**handle-that-dropped-root-never-follows.** A thread cannot read its own filter, so the library cannot know whether asking for the region would kill it.
+
+**inherited-watch-takes-the-notice.** An `epoll` set from before the fork shows both processes one timer, and a slow parent looks like one that has left. A new timer at the fork was built, and broke programs that become daemons.
+
+**detach-leaves-controllers.** A VM that had those ports as spares, and one that had none, have the same definition.
+
+**run-direct-deadlines-are-not-moved.** No code of ours runs between such a program and the kernel, and the two clocks cannot be kept equal.
+
+**run-second-loop-finds-itself-late.** Two deadlines that are apart cannot both be on time at one tick of one clock. Passing the delay on to timed waits was built, and broke plain time-outs.
+
+## Accepted as a real attempt
+
+**own-oscillator-is-wrong-for-longer.** The fix took 67 late jumps of 80 down to none in a crowd, and 61 down to 2 on a full host. Twice the rate was measured too. An agent that is not run cannot look. The limits of 39 and 488 are choices.
+
+**synced-on-lost-files.** Looking during a silence took 30 s down to 0.75. Both ways to learn of it in every read were run in experiments/lost_name: one costs more than the bound, and the other interrupts the program's own calls.
+A handle that can see nothing has only its memory, which is the same as in a plain outage.
+
+**lent-region-can-be-reopened.** Lending nothing to the owner's user was built, and would have taken the clock from ordinary containers. That an owner cannot be kept out in another way is sound.
+
+**system-clock-lags-a-slew-of-the-host.** Four rates of feed were measured, and a faster one was kept. For fast slews it is also proved, since the error is the change times the delay.
+
+**fed-guest-leaps-apart-from-its-host.** The patch passes both tests, and loses the TAI offset on every other day. Left to try: that patch with a service that sets the offset.
+
+**member-reads-below-an-observer.** The trail closed the common case. For a counter that goes back it is proved, as for jump-back-without-a-date. Left to try for containers: the agent lends a trail with the region.
+
+**slew-is-served-and-saved.** Three other rules were built. The one that covered these slews cost a minute of SYNCED at a plain boot. A slew and a correction do give the same looks. Left to try: ask chronyd what it has left to slew.
+
+**stamps-lose-their-bound-before-a-handover.** Confirmed stamps now outlast each single loss. For the rest it is proved where a marker may have been lost. Under a running agent it is a choice not to make a conversion wait for the handover.
+
+**file-that-is-put-back-is-audited-good.** Two witnesses were built, and cover members and cuts. For an observer with no trail, nothing can. Left to try: one with a trail says so there, and the verdict is unknown.
+
+**stalled-crowd-enters-late.** 315 late recoveries became 85, and 82 are left under any rule of entry. That does not show that no schedule of exchanges could do better. Left to try: a longer spin while a guest is late.
+
+**slow-path-and-absent-daemon-enter-late.** 184 late recoveries became 6, and 2 are left if a guest enters whenever its bound allows.
+
+**replugged-device-is-blank.** It is fixed on libvirt's defaults. Both ways to keep the name without a namespace were built, and gave one VM another's region.
+
+**rescan-brings-back-removed-devices.** Removing again what a rescan found was built, measured, and did worse harm.
+
+**bound-folder-passes-for-a-loss.** Two ways to tell a cover from a loss were built. Each left some handle SYNCED on a lost region.
+
+**plain-user-needs-a-running-agent.** A handle that opens with no region was built and undone, since the audit called its unbounded readings good.
+
+**cut-page-kills-some-applications.** Seals, a private mapping and a named memfd were tried. Left to try: a sealed memfd that the agent lends and systemd holds between agents.
+
+**plugged-memory-ends-an-attached-vm.** Lowering QEMU's limit after the start was run, and moved the guest's PCI window. Refusing the start would break a promise, and do more harm than the bug.
+
+**restored-real-time-guest-hangs-at-its-end.** Four cures were run, and five more read against the sources. For `reboot -f` it is proved too, since none of cotime's code runs.
+
+**starved-agent-answers-no-command.** Lending to every thread and slices were both measured, and mended the owner's commands. A call that any user can make must not interrupt a controller. Why saves are slow is still a guess.
+
+**full-path-misses-the-kept-release.** An auxiliary filter was built, and mixed two layouts in one program.
+
+**python-handler-is-told-of-the-pipe.** The harm is mended: the next wait puts the program's descriptor back. The other cure would make every wait take the interpreter's lock at intervals.
+
+**two-cycles-on-one-loop-fire-late.** Three forms were built and measured. The one that was kept cures close pairs, and made some runs of other pairs worse.
 
 ## Not accepted
 
-**bridge-is-blind-after-a-step-back.** Neither a proof nor an attempt. The stamp that a cure would get wrong needs two steps between two calls, and a later batch. The project accepts just that risk after every step forward. Here it pays for it with an hour of samples after one ordinary step. Left to try: once some pairs have passed, doubt only the times that the clock is known to have shown.
+**first-epoch-is-used-again.** "The agent sees just what it sees at a boot" is no longer true. `daemon.lock` says whether somebody may still have a lost region of that name, and `Survivors::are_possible` asks it for the audit's sake. `PageOwner::recalls_a_time` does not.
+The proof holds only where that file is lost too. Left to try: draw the epoch's id when the lock lists such a region.
 
-**clean-boot-gets-a-drawn-epoch.** The two cases look alike to the agent, but not to the host. A daemon that has run all along knows whether it has served that name in this boot, and its notes now outlast it. Left to try: it says so in the new region, and only its silence falls back on a drawn epoch.
+**audit-misses-an-observer-that-read-ahead.** The proof rests on an observer's leaving no record, and most now raise the trail at each bounded reading. It still holds for one that has no trail.
+Left to try: the agent calls the time unknown while the trail stands ahead of the clock. Any user could then cause an unknown, which must be weighed against a false good.
 
-**new-container-waits-for-consent.** The two cases no longer look alike. The region's claim now names the agent's container (audit-misses-a-late-follower), so a folder deleted within one container shows. What remains is an application outside it, and the kernel knows whether anybody still maps the region. Left to try: the container's name, with a lease.
+**busy-guests-beside-heavy-real-time-loops.** The attempts are real for the loops, and the scheduler's figures are a proof at 512 guests to a core. At 64 there is CPU time enough, nothing was built, and much of a slow start is sleep that nobody has traced.
+Left to try: trace that, and start without the thread that asks for a priority.
 
-**deleted-region-passes-for-a-shutdown.** The proof is right about the bytes and the folder, but the file itself names a witness that it leaves out. The lease is left to try, so "cannot be fixed" should go.
+**stranded-handle-stands.** It is proved that a handle which can open nothing new cannot keep order with the others. That it stands still is a choice. A member must not run on before the new clock has begun, but that says nothing of the time after, or of an observer.
+Left to try: where the old model is whole, run on to the end of its margin once the new page has its name.
 
-**remove-deletes-a-region-in-use.** Nothing was built. Left to try: any user can as a rule read root's /proc/PID/cmdline, where QEMU names the region. Or the daemon lets go of the region and takes the lease. Or ask for `--force` when a QEMU cannot be looked into.
+**mount-over-a-file-ends-the-clock.** No proof or attempt is claimed. Left to try: the agent lends the page, as it does the region and the ceiling.
 
-**python-handler-is-told-of-the-pipe.** Three options on paper, and no proof. The wait already wakes every 600 µs. Left to try: run handlers only with the program's descriptor in place, and look again at intervals, so that an unheard signal waits for one interval and not for the deadline. Or mend the harm: a wait that finds our own pipe installed puts back the descriptor that it remembers.
+**new-container-waits-for-consent.** The two cases no longer look alike. The region's claim names the agent's container, and the agent now learns whether anybody still had the region. Only the audit uses that. Left to try: a bequest binds nobody if the region was free and the container is another.
 
-**daemon-with-no-priority-misses-its-guests.** "We know of no cure" is no proof, and no attempt is recorded. It assumes that both must run at one moment. Left to try: an exchange on one core, by a direct hand-over in that core's gap, with its round trip measured. If that is over 2 µs, the figure would be the missing argument.
+**kills-and-departures-leave-litter.** Something was built, but its gain is within its own noise, and the remaining growth was not traced. Left to try: a heap profile, and the merge that the file names.
 
-**lucky-guest-enters-too-soon.** No finite trial can rule out luck, but the file does not argue that, and gives no figures for its trade. Left to try: a longer trial only for a guest whose bound is near the limit and which has time left of its 3 s.
+**run-tight-loop-wakes-late.** The only trial is 0.6.0, which spun through all of a period of 50 µs. Nothing was tried between that and never spinning, though the library's own wait now mixes the two.
+Left to try: wake early by the usual delay, and spin for a bounded share of the spare time.
 
-**kills-and-departures-leave-litter.** The attempt was real, but its gain is within its own noise, and the remaining growth was not traced. Left to try: a heap profile, and the merge that the file names.
+**run-timer-is-early-through-a-duplicate.** It is proved for `io_uring` and for another process. But the file says that `readv` could be replaced, and that is the case which the test shows. Left to try: replace it, and follow more than one duplicate.
 
-**rounds-bunched-once-after-an-outage.** The cause of what is left is a guess, and its one cure was turned down on paper. Left to try: record each agent's place, or leave hurried rounds out of the comparison.
-
-## No proof or attempt is claimed
-
-daemon-by-hand-asks-nobody, departed-guests-use-up-the-ports, finished-upgrade-is-an-unplanned-dropout, judge-excuses-any-loss-with-no-agent, stalled-crowd-enters-late and unjudged-wait-passes-for-held are plainly open.
+**turns-tip-the-kernels-throttle.** The trials that it cites were judged by hold-ups and dropouts, and report no count of stops. Not stopping a controller matters more than SYNCED, and at 92% there is still room for some turns.
+Left to try: the daemon takes only as much as leaves normal tasks their 5%, and its guests say HOLDOVER if that is too little.
