@@ -44,6 +44,19 @@ TEST(Herd, GuestsMustSpreadOutAgain) {
   EXPECT_THAT(in_step({0s, 20s}, {1s, 5s}), ElementsAre(Promise::kHerd));
 }
 
+TEST(Herd, GuestsThatHurriedAndThenGatherAreOne) {
+  for (const Nanos apart : {10us, 4us}) {
+    Trial trial(outage(5, 7), 24);
+    const Nanos p = sync::kDefaultPeriod;
+    for (int guest = 0; guest < 24; ++guest) {
+      Nanos at = 0s;
+      for (; at < 7s; at += at < 3500ms ? p : p / 4) add_round(trial, guest, at + guest * (p / 24));
+      for (at = (at / p + 2) * p; at < 20s; at += p) add_round(trial, guest, at + guest * apart);
+    }
+    EXPECT_THAT(trial.broken(), ElementsAre(Promise::kHerd)) << apart.count();
+  }
+}
+
 TEST(Herd, GuestsThatSlowDownInTheirPlacesAreNoneButThoseThatLeaveThemAre) {
   const auto after_slowing_down = [](Nanos apart_before, Nanos apart_after) {
     Trial trial(outage(5, 7), 24);
@@ -217,21 +230,5 @@ TEST(Firings, SkewKeepsClockErrorApartFromSchedulerDelay) {
   EXPECT_EQ(verdict.guests[1].lateness.worst, 930ns);
 }
 
-}  // namespace
-}  // namespace cotime::sim
-namespace cotime::sim {
-namespace {
-TEST(Probe, HurriedThenHerd) {
-  for (const Nanos apart : {10us, 4us}) {
-    Trial trial(outage(5, 7), 24);
-    const Nanos p = sync::kDefaultPeriod;
-    for (int guest = 0; guest < 24; ++guest) {
-      Nanos at = 0s;
-      for (; at < 7s; at += at < 3500ms ? p : p / 4) add_round(trial, guest, at + guest * (p / 24));
-      for (at = (at / p + 2) * p; at < 20s; at += p) add_round(trial, guest, at + guest * apart);
-    }
-    EXPECT_THAT(trial.broken(), ElementsAre(Promise::kHerd)) << apart.count();
-  }
-}
 }  // namespace
 }  // namespace cotime::sim

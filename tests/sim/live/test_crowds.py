@@ -36,6 +36,7 @@ def test_with_no_privilege_every_guest_is_synced_within_3_s_and_stays(crowds, os
 
 
 def test_a_crowd_of_twice_that_size_boots_with_every_reading_right(tmp_path):
+    """Its boot takes 4 to 8 s, so the run lasts long enough for every guest to be SYNCED."""
     (tmp_path / "crowd.toml").write_text(host(128 * CORES, CORES, 20, "shared") + LOADS["loop-on-each-core"])
     with Lab(tmp_path, cores_for_a_run=CORES_FOR_A_RUN) as lab:
         run = lab.start("out", tmp_path / "crowd.toml").result()
