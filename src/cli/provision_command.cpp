@@ -17,6 +17,7 @@
 #include "regions/replacement.h"
 #include "vm/alias.h"
 #include "vm/definition.h"
+#include "vm/launch_record.h"
 #include "vm/marking.h"
 #include "vm/region_files.h"
 
@@ -69,6 +70,10 @@ void require_unused(const std::string& name, const fs::path& region) {
   if (!users.empty()) {
     throw BadInput(fmt::format("{} is in use by process {}. Shut that guest down first", region.string(),
                                fmt::join(users, ", ")));
+  }
+  for (const auto& [uuid, launch] : vm::launches_by_uuid({})) {  // Its device may be unplugged just now.
+    if (launch.inode != 0 && launch.file() == platform::id_of(region) && launch.ran)
+      throw BadInput(fmt::format("{} is in use by the VM {}. Shut it down first", region.string(), uuid));
   }
   if (platform::sees_every_user_of(region.parent_path())) return;
   const std::optional<bool> in_use = regions::is_in_use(region.parent_path(), name, std::chrono::seconds{2});

@@ -12,10 +12,10 @@
 namespace cotime::vm {
 namespace {
 
-LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const Places& places) {
-  if (!started_with_devices)
-    return {.trouble = "it was attached after it started. Shut it down and start it"};
+LaunchRecord launch_now(const Domain& domain, bool has_devices, const Places& places) {
   auto record = launch_of(domain.uuid, places);
+  if (!record && !has_devices)
+    return {.trouble = "it was attached after it started. Shut it down and start it"};
   if (!record) {
     return {.trouble =
                 "cotime's hook did not see it start. Restart libvirtd, then shut the VM down and start it"};
@@ -25,6 +25,8 @@ LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const P
   }
   if (!record->guest.empty() && !users_of(record->alias).empty() && users_of(record->region).empty())
     return {.trouble = "its device was plugged in again, and is blank. Shut it down and start it"};
+  if (!has_devices)
+    return {.region = record->region, .guest = record->guest, .trouble = "its device is unplugged"};
   return *record;
 }
 

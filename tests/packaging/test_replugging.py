@@ -33,6 +33,9 @@ def test_the_guest_gets_its_region_back_and_nobody_else_can_open_it(start, share
     for _ in range(2):
         each("detach-device")
         wait_for(lambda: not devices() and not open_regions(host, "press"), 60, "unplugging")
+        assert "unplugged" in host.cotime("vms")["vms"][0]["trouble"]
+        assert len(host.cotime("status")["guests"]) == 1
+        host.run("cotime", "provision", "press", "--remove", expect=2)
         each("attach-device")
         assert open_regions(host, "press") == ["press"]
         await_bound(guest)
