@@ -1,6 +1,6 @@
 # The leads from testing the roll-out
 
-Three testers, of the roll-out, of the operator's tools and of the fixes to VMs, listed suspicions that they had no time for. These are the ones that could mean a wrong answer or lost data.
+The testers of the roll-out, of the operator's tools and of the fixes to VMs listed suspicions that they had no time for. These are the ones that could mean a wrong answer or lost data.
 
 ## Shown and fixed
 
@@ -31,3 +31,6 @@ These are by reading, unless a run is named.
 | Root's doctor passes a clock folder of mode 0700 | It opens the clock as its caller. The packaged unit sets the mode at each start |
 | `members = 4294967295` is accepted | No user has that group. The ceiling stays in the agent's own group, and `cotime_is_member` tells the truth |
 | `chrony_socket = "off"` is accepted | It is a path with no socket, and the feed is reported as failing |
+| With /run full, the hook takes a restore for a start | That matters only if no region can be made either. The guest then resumes on a blank, with no bound |
+| `mount-region` fails for a user's own blank pmem disk of 32 MiB | Only where cotime has no pmem device. It writes nothing, and the agent starts all the same |
+| An application starts just as a restart finishes the upgrade | It reads HOLDOVER with no bound until it is restarted, as the guide says of one that was left running |

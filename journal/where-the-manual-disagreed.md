@@ -53,4 +53,4 @@ Each was checked against the code, and settled for the stronger promise. Where t
 | recent scrapes | 2 minutes | rules.yml |
 | the defaults of `cotime run` | 10 µs and 1 µs | the code |
 
-"Hardly ever run at the same moment" and "loses much of its CPU time" have no share that could be given, since the same share does no harm in short pieces. They are now said by what an exchange needs.
+"Hardly ever run at the same moment" and "loses much of its CPU time" have no share that could be given, since the same share does no harm in short pieces. The exception now needs gaps of over 400 ms, the outage that a guest must ride out. Shorter ones excuse nothing.
