@@ -14,4 +14,4 @@ Having the hook's script write the description would not help where the script i
 
 **Tests.** `Hook.ABlankPmemDeviceIsDescribedAsARegionIs`, and tests/packaging/test_blank_start.py on both kernels.
 
-**Cost.** The agent's tries are 6 s apart, so that guest's first bound can take longer than 3 s. Until it reboots, it shares the [limits of a restored real-time guest](restored-real-time-guest-hangs-at-its-end.md), as it did before.
+**Cost.** The agent's tries are 6 s apart, so that guest's first bound misses the 3 s: it came after 8 to 10 s under emulation, where it used never to come. Until it reboots, it shares the [limits of a restored real-time guest](restored-real-time-guest-hangs-at-its-end.md), as it did before.

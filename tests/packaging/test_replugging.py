@@ -40,7 +40,7 @@ def test_the_guest_gets_its_region_back_and_nobody_else_can_open_it(start, share
         assert open_regions(host, "press") == ["press"]
         await_bound(guest)
         assert list(host.cotime("mark", "--all")["markers"]) == ["press"]
-        assert not any(alias.read_bytes())
+        assert not any(alias.read_bytes()) and alias.stat().st_mode & 0o777 == 0o600
     assert host.cotime("vms")["vms"][0]["vouched"]
     host.virsh("destroy", "press")
     assert not alias.exists()
