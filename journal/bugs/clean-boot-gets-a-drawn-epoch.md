@@ -11,7 +11,14 @@
 **Fixed for VMs.** A VM's region is marked when it is made. If that was before its TSC started, and the region is unclaimed, no agent has run in this boot. That takes a running daemon and no later marker, and was tested on the files alone, not in a VM.
 The first version asked `CLOCK_BOOTTIME`, and the test of the layers refused it: guest logic reads only its counter.
 
-**Open for a process beside a late disk.** Its agent sees no lock, a fresh region and silence. So does one whose folder and region were deleted, where [using the id again](first-epoch-is-used-again.md) could put readings of one epoch out of order.
-Waiting for the disk would break the 3 s, and changing the epoch when it answers would disturb every running application.
+**Fixed for a process beside a late disk.** Its agent sees just what one sees whose folder and region were deleted, and we took that for a proof. The second reader pointed out that the host can tell them apart.
+`daemon.lock` now has a byte for each name that has had a region since the host's boot. A name's first region gets its own inode written into it, so it can have missed no claim. If that record is incomplete, or two names share one of its 65,536 bytes, the disk decides as before.
 
-**Tests.** `Identity.AnotherGuestsLineInASharedStateFolderIsNoTrace`, and `Identity.ACleanBootBesideALateDiskGetsTheTimescalesEpoch`, whose last case is expected to fail.
+**A late answer counts.** CI showed a worse side of the same cause. In a dense start with no daemon, the thread that asks the disk got no core for a second. The agent took the silence for a yes for good, and never gave its page a name.
+The answer is now heeded until the clock is set. Changing the epoch any later would disturb every running application, and waiting for the disk would break the 3 s.
+
+**Where else.** The note of failed assumptions and the calibration already heed a late disk.
+
+**Tests.** `Identity.AnotherGuestsLineInASharedStateFolderIsNoTrace`, `Identity.ACleanBootBesideALateDiskGetsTheTimescalesEpoch` and `LateDisk.*`.
+
+**Cost.** `daemon.lock` grows by up to 68 KiB.

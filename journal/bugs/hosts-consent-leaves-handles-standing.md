@@ -6,10 +6,15 @@
 
 **Cause.** The agent used the consent by starting afresh, which releases no handle. It then dropped the consent, which named an epoch that it no longer knew.
 
-**Fix.** The agent takes that epoch from the bequest. A clock that starts afresh by the host's consent then releases the handles, as it did by the guest's own.
-The first fix did so after any loss, and the tester of the fixes saw a needless consent begin an epoch.
-The second would not start from a marker's date while such a consent stood, and CI found a clock with no time. An old copy of the region brings a spent consent back with its bequest, so only a clock that has no time may heed the two. Such a copy does then release the handles.
+**Fix.** The agent copies the consent to the new page, and [each handle judges it](spent-consent-sets-handles-back.md) by its old files. That also works if the region is new, or the clock starts from a marker's date.
+The host is answered only once the new clock has a time, so an agent that dies sooner takes no consent along.
 
-**Open** if the region is lost too, or the clock starts from a marker that came while the daemon was down. Nothing tells a standing consent from a spent one there. Order comes first, and `cotime new-epoch --force` releases the handles.
+Three fixes came before that one.
 
-**Test.** `KeptConsents.TheHostsReleasesTheHandlesThoughBothFilesWereLostBeforeItWasRead`. The test after it is expected to fail.
+| fix | outcome |
+|---|---|
+| Release the handles after any loss | The tester of the fixes saw a needless consent begin an epoch |
+| Do not start from a marker's date while a consent stands | CI found a clock with no time |
+| Take the epoch from the bequest | An old copy of the region set handles back |
+
+**Tests.** `ConsentsAndHandles.OneThatNoAgentHasReadReleasesThem`, and the three after it.

@@ -10,7 +10,7 @@
 
 **Test.** `Unseen.AJumpBackWithNoDateKeepsOrder` and `Unseen.TheHostsTimeLeavesNoDipAfterAJumpBack`, in tests/sync/unseen_test.cpp, are expected to fail.
 
-**Narrowed by the [ceiling](../ceiling.md).** Members keep order under a marker with no date. With no marker at all, the ceiling shows any jump that leaves its quantum, so under 65.5 µs is left. Closing that takes a shared write at every read, which cost 7 to 8 times `clock_gettime` with four threads. An observer leaves no record, as before. `Unseen.AJumpBackWithNoMarkerCostsOrderAQuantumAtMost` is expected to fail.
+**Narrowed by the [ceiling](../ceiling.md).** Members keep order under a marker with no date. With no marker at all, the ceiling shows any jump that leaves its quantum, so under 65.5 µs is left. Closing that takes a shared write at every read, which cost 7 to 8 times `clock_gettime` with four threads. An observer leaves no record, as before.
 
 **An undated marker needs no jump to put a member below an observer.** A [soak](../ceiling-second-look.md) saw 728 µs, while the daemon was away. The ceiling's design promises observers that order only across a dated marker, and it cannot do more.
 Take two histories with no daemon. In one, 10 s pass after the last read of any member, the agent included, and an observer then reads SYNCED. In the other no time passes, and the counter leaps by 10 s. Both end in an undated marker.
@@ -39,4 +39,9 @@ The measuring thread's 5 million readings in each run were all SYNCED.
 We first thought that the word need not fall at a consent, as it counts only within one quantum. But a clock that is set back comes to that quantum again, and two drawn histories showed SYNCED readings stepping or out of order there. The epoch is now mixed in.
 Then no member or thread read below another in 20,000 histories of each kind, with one kind cut short. Where nothing drops a late bend, a marker's lead reached 74 µs, as it does at other seeds without the patch.
 
-It changes every read, so it waits for a run of CI by itself. No live test has run with it, and neither has its merge with the commit that is named for it.
+As it went into the product, a read cost 1.3 times `clock_gettime` where it had cost 1.1, and 7.0 to 7.4 times with four spinning threads. Six guests of a calm host gave 11 million readings with no alarm.
+Of the 34 kinds of history, 33 held for 20,000 draws. In the other, observers alone with late bends that nothing drops, a marker's lead was 97 µs once. Without the change it was 87 µs at another seed.
+
+**Tests.** `Order.AJumpBackWithinAQuantumPutsNoMemberBelowAnotherAndNoThreadBelowItsHandle` and `Unseen.AJumpBackWithNoMarkerKeepsOrderAmongMembers`.
+
+**Open for observers.** Their [trail](member-reads-below-an-observer.md) cannot count where there is no marker, or any user could stop the clock at will. `Order.NobodyReadsBelowAnObserverAfterAJumpBackWithNoMarker` is expected to fail.

@@ -7,20 +7,28 @@ The gap is the time since any member or the agent last read: a round as a rule, 
 
 **Cause.** A marker makes the counter worthless, so the clock stands at what the files show. An observer writes in none.
 
-**Open. No design keeps all three promises:** this order, a lead of at most 67 µs at a marker, and that an observer cannot harm the others.
+**No design keeps all three promises:** this order, a lead of at most 67 µs at a marker, and that an observer cannot harm the others.
 In one history 10 s pass, and an observer reads. In another no time passes, the counter leaps by 10 s, and the observer's user does by hand whatever that reading would have done. An undated marker ends both.
 A member sees the same counter and the same records, so it gives the same time. That is 10 s too low in the first, or 10 s ahead in the second, where SYNCED then takes 20 s.
 
-These were weighed against the code, and none was built.
+**Fixed where the counter has not gone back.** Order comes first, so the second history pays. Observers raise a *trail*, a second ceiling in System V memory, and then look at the markers again.
+A held clock stands at the trail only if the marker has no date, and no higher than the counter's own time and the end of the margin. The 3.01 s became 0 in 4 runs of 4.
+
+Any user can write the trail. With a false one and no leap, five markers put a member at most 51 µs ahead, and SYNCED was back within 0.12 s.
 
 | option | why not |
 |---|---|
 | Stand at the end of the holdover margin | Every migration would begin 30 s ahead, and take a minute to recover |
-| Believe the counter for up to a second past the ceiling | It covers a freeze after any single fault. But each short leap becomes a lead, and a jump back is not covered |
-| A second ceiling in a file that everybody may write | Any user could cut it short, which [kills some applications](cut-page-kills-some-applications.md), or grow it until `/run` is full |
-| The same in a sealed memfd, believed only up to the margin's end | It cannot be cut. But it ends with its agent, so each restart splits the readers, and it is the second history above |
-| The same in System V memory | It outlasts the agent, but containers do not share it |
+| Believe the counter within the margin, with no record | Each short leap becomes a lead, though nobody read it |
+| The same, only once the agent has lent to an observer | One `cotime now` would turn that on for good |
+| A file that everybody may write | Any user could cut it short, which [kills some applications](cut-page-kills-some-applications.md), or grow it until `/run` is full |
+| A sealed memfd | It ends with its agent, and every member would have to ask for it |
+| Believe the trail beyond the counter | It would cover a jump back. But any user could then put every migration 30 s ahead |
 
-The cure is to admit the program as a member. [A sandbox no longer prevents that](sandboxed-member-is-an-observer.md).
+The segment is marked for removal at once, so it lasts as long as any handle or agent has it. An agent makes none if half of the system's segments are taken.
 
-**Test.** `Order.NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate`, which is expected to fail.
+**Open** if the counter goes back under the marker, or either program has no trail. A container has its own System V memory as a rule, and under a seccomp filter the library does not risk the calls. The cure there is to admit the program as a member.
+
+**Cost.** If the counter leaps ahead under an undated marker, an observer that has read the leap delays SYNCED as a member would, and so does a false trail. The tester of the fixes saw 9.9 s for a leap of 5 s. The most is twice the margin, or 60 s by default.
+
+**Tests.** `Order.NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate` and `Order.AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin`. `Order.NorIfTheCounterGoesBackUnderIt` is expected to fail. The drawn histories have no trail.

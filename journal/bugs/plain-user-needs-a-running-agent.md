@@ -6,7 +6,17 @@
 
 **Cause.** The guest's region is closed to other users, who get it from the agent.
 
-**Fix.** That is now `-ENODEV`, whose text names the agent, and the manual says who needs one. Such a user still cannot open the clock until the agent is back.
-A handle without the region would miss markers, and a region that is open to all would show each guest of a host the others' exchanges.
+**Fixed for `cotime now`.** It gives such a user the page's time, with no bound and in a private epoch. It cannot see markers, so it believes the counter only to the end of the holdover margin.
+`cotime_open` gives `-ENODEV`, whose text names the agent.
 
-**Test.** `Membership.AUserWhoLacksOnlyTheAgentIsToldSo`, in which the opening itself is expected to fail.
+**Open for applications.** We built a handle that opens without the region, has no bound, and takes the loan when an agent is back. It worked, and three things went wrong.
+
+| found by | what | cure |
+|---|---|---|
+| a soak | It stood at the ceiling, 0.4 ms below an observer's SYNCED reading | Let it run on within the margin |
+| the tester of the fixes | A program that set a seccomp filter after opening could never ask for the loan. A refusal would have made it try again | None |
+| the developer of the audit | After one restart of the agent, the audit called its unbounded readings good | None. It can write nothing and may have ended, so every restart would have to be unknown |
+
+A false all-clear is worse than a refusal, so that was undone. A region that is open to all would show each guest of a host the others' exchanges.
+
+**Tests.** `Membership.SuchAUsersCommandStillGetsTheTimeWithNoBound`, and `Membership.AUserWhoLacksOnlyTheAgentIsToldSo`, in which the opening is expected to fail.

@@ -31,5 +31,10 @@ But an agent that goes on first ends the page, or claims the region if it cannot
 What is left is the moment in any handover between the end of the old page and the naming of the new one.
 
 **Narrowed to the young stamps.** No agent ever takes back a generation that an exchange has confirmed. So a handle vouches for those by its old page, even when that is lost, and keeps that record as it follows. Before, a page that was lost with no agent took the bound from stamps of any age.
-`Stamps.ThatAnExchangeHasConfirmedOutlastPagesThatAreLostWithNoAgent` checks it. A page that is cut short has no record left, and a handle that is opened later never had it.
+`Stamps.ThatAnExchangeHasConfirmedOutlastPagesThatAreLostWithNoAgent` checks it.
 A copy in the ceiling's file was turned down, since members could then make a bound false.
+
+**The same after a cut, and on later handles.** The agent now also writes the confirmed generations into the region, which no member can write. Generations are random, so an old or foreign copy can name no stamp that was not confirmed.
+`Stamps.SoTheyDoACutAndOnHandlesThatAreOpenedLater` checks it. The second reader had two other ways. Waiting for the handover would stop a sampler for a round, and for longer with no agent. A loan needs a socket, which a filter may forbid.
+
+What is left is the stamps that no exchange had confirmed, which with no agent is all since its end. Three soaks with lost files lost 3,404 bounds of 185,000, each beside a lost file.

@@ -22,3 +22,6 @@ It takes no race: a handle that reads nothing between the two losses shows it ev
 **Open again since the [ceiling](../ceiling.md),** which removed that fix. A handle whose files have ended, and that cannot open the new ones, rises only as an agent raises its old ceiling. It is then below the others, with no bound and in a private epoch. Soaks with lost files still show that.
 Its markers may be going to a region that it cannot see, so if it ran on, a marked leap would leave it ahead for as long. One that has only [found its region's name gone](resumed-agent-publishes-on-lost-files.md) does run on.
 `Order.NorIsItBelowTheOthersWhileItCannotFollow` is expected to fail.
+
+**Running on to the end of the margin** was built for [a handle that waits for its region](plain-user-needs-a-running-agent.md), but not for this one. The new clock starts from the old ceiling, so a member that ran on would be above it, and a new handle would read lower. A page that is cut short also leaves no model to run on.
+In the cases that three soaks with lost files listed, such a handle was up to 2.1 ms below the others. One observer was 365 ms below, since it first read after the agent had died.

@@ -18,9 +18,9 @@ We first took the page for lost. The audit showed that an agent which had only b
 
 | option | outcome |
 |---|---|
-| `stat` in every read | Not built. It would close this for a handle that can see its region. But a filter that kills for it, which 0.4.0 allows for a SYNCED program, would end healthy programs at once |
+| `stat` in every read | One takes 1.6 µs, which is more than the bound. It would close this for a handle that can see its region. But a filter that kills for it, which 0.4.0 allows for a SYNCED program, would end healthy programs at once |
 | A thread in the library | Not built. It is no sooner, and does not outlast a fork |
-| inotify, with its news in a ring of io_uring or AIO that the read can see | Not tried. It needs no call in a read. But containers often forbid io_uring, a user has 128 inotify instances by default, and neither ring is a forked child's own |
+| inotify, with its news in a ring of io_uring or AIO that the read can see | Tried by itself, in [experiments/lost_name](../../experiments/lost_name). The word in the ring does change at a deletion, with no call in a read. But the news ended an unrelated `epoll_wait` of the program with `EINTR`, in 3 runs of 3. Each handle would also take one of its user's 128 inotify instances, and containers often forbid io_uring |
 
 **Mounts.** The look at first tried to tell a loss from [a sandbox that hides the regions](hidden-region-passes-for-lost.md): by the root, the folder's file system, and then the mount namespace.
 The tester of those fixes showed handles that stayed SYNCED if the program had unshared its mounts after opening, had no /proc, or had the region hidden.

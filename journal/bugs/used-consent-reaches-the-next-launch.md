@@ -12,8 +12,9 @@ The command now writes the region before the copy. The other order would look li
 
 A region that no agent has reported in gives no answer, since a new one or one that was cut short is empty too. Deleting the copy at every end of a VM would have been simpler, but a paused VM that is saved would lose a consent that was said to stand.
 
-**Open.** What is left takes all of this: the command has ended, the daemon misses the answer, and the region is deleted by hand before a daemon next starts. It misses one if it dies before its next look, or if the command is killed and answered between two looks.
-The deleted region held the only record of the answer, and the copy exists for just that loss. `Hook.AnAnsweredConsentEndsThoughItsRegionIsDeletedWithNoDaemon` is expected to fail.
+That left a gap: the daemon misses the answer, and the region is deleted by hand. Nothing then says whether the consent was used, and we first took that for a proof.
+But the doubt can fall the other way. A copy now reaches a launch only if the last region was removed with the consent still unanswered in it, which renames the copy to `unused-consent-guest-NAME`. An agent that makes its own region takes it in any case, since no restore wipes its memory.
+So a paused VM whose region is deleted or cut short needs its consent again. `Hook.AnAnsweredConsentEndsThoughItsRegionIsDeletedWithNoDaemon` checks it.
 
 **Where else.** `--all` takes the same path. The guest's own file ends with its epoch. Consent in advance is written anew at each launch.
 

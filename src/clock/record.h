@@ -21,7 +21,7 @@ struct Record {
 // The confirmed generations since the last that was taken back. The agent keeps them in the region too, for
 // handles that have no page to ask.
 struct Confirmed {
-  static constexpr std::size_t kOffset = 2944;
+  static constexpr std::size_t kOffset = offsetof(transport::GuestRegion, confirmed);
 
   struct Run {
     std::uint64_t lineage = 0;

@@ -91,6 +91,8 @@ struct GuestRegion {
   Checksummed<HostConsent> consent;  // With HostStatus::consented_timescale. The agent clears both.
   alignas(128) std::array<std::byte, 384> bequest;  // A clock::Bequest, from the agent to the next.
   Checksummed<DatingWords> dating;                  // Likewise, a Statistics::Dating.
+  alignas(256) std::array<std::byte, 128> spare;
+  std::array<std::byte, 128> confirmed;  // A clock::Confirmed, from the agent to its readers.
   // Of the lane's Delay_Req and its Sync.
   alignas(1024) Stream to_host;
   alignas(512) Stream to_guest;
@@ -107,6 +109,7 @@ struct GuestRegion {
 
 static_assert(offsetof(GuestRegion, host_status) == records::kHostStatusOffset);
 static_assert(offsetof(GuestRegion, host) == records::kHostInfoOffset);
+static_assert(offsetof(GuestRegion, confirmed) == 2944);
 static_assert(offsetof(GuestRegion, to_host) == 3072);
 static_assert(offsetof(GuestRegion, translations) == kTranslationPageOffset);
 static_assert(sizeof(GuestRegion) == 20480);
