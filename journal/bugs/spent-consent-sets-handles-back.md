@@ -14,7 +14,7 @@
 | Believe it only while `consent-guest-NAME` exists | A VM cannot see that file |
 | Carry the old generations on, so that a mark from after the consent is kept | A second loss makes any mark foreign, and stamps go by the same numbers |
 
-The note holds only the last consent that was heard. So if two in one epoch were both needless, an old copy with the first still counts. We began to compare the bequest's generation too, and dropped that: an agent that never gets a time writes over it.
+The tester of the fixes saw that the note holds only the last consent that was heard, so an earlier one of that epoch would count. A handle therefore also refuses one whose region has an older bequest than its files. A copy with no bequest cannot be dated so.
 
 **Where else.** The guest's own consent rests on a token that no copy revives. A VM's next launch had [the same mistake](used-consent-reaches-the-next-launch.md).
 

@@ -90,7 +90,8 @@ void tell_agent(const Files& files, const std::atomic<std::uint64_t>& word) {
   if (!given || (load(lost.page.head) & Page::kEnded) != 0 || Cover{load(lost.ceiling_file.word)}.ended())
     return false;
   const std::optional<EpochNote> note = note_in(lost.page, lost.ceiling_file);
-  return note && note->is_named_by(*given) && (note->consent.heard != given->id || note->consent.clock) &&
+  if (!note || (next.consent_as_of != 0 && note->generation > next.consent_as_of + 1)) return false;
+  return note->is_named_by(*given) && (note->consent.heard != given->id || note->consent.clock) &&
          note->epoch != first.next.model.epoch && !lost.handle.has_read_after(note->generation + 1);
 }
 

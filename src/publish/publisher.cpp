@@ -14,6 +14,7 @@ std::uint64_t epoch_of(const Entry& entry) { return entry.terms.is_set() ? entry
 void hand_on(const Page& from, Page& to) {
   to.agent_area = from.agent_area;
   to.consent = from.consent;
+  to.consent_as_of = from.consent_as_of;
 }
 
 }  // namespace
@@ -125,6 +126,7 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
     reach->time = std::max(reach->time, time);
   }
   if (!reach) next->page.consent.store(next->host_consent().load());
+  if (ours) next->page.consent_as_of = bequest->generation;
   // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
   const records::Dated& date = view.marked;
   if (had_time_ && !reach && date.timescale != 0 && date.time >= view.host.time)

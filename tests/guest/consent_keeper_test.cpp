@@ -221,6 +221,15 @@ TEST_F(ConsentsAndHandles, NorDoesOneThatWasNeedless) {
   EXPECT_FALSE(handle_goes_back());
 }
 
+TEST_F(ConsentsAndHandles, NorOneThatAnotherHasFollowed) {
+  const std::string old_region = contents(rig.sources.region);
+  for (int round = 0; round < 2; ++round) rig.resync();
+  ASSERT_TRUE(rig.writer->permit({.heard = random_word()}));
+  lose_both_files();
+  std::fstream(rig.sources.region) << old_region;
+  EXPECT_FALSE(handle_goes_back());
+}
+
 TEST_F(KeptConsents, TheHostsIsAnsweredOnlyWhenItEnds) {
   consent_on_host();
   EXPECT_TRUE(stands());
