@@ -313,6 +313,15 @@ TEST_F(StatisticsTest, CountsALapseThatBeganAndEndedBetweenTwoRounds) {
   EXPECT_GT(report.widest_recent_error, kSyncedLimit);
 }
 
+TEST_F(StatisticsTest, ABootCountsTowardsTheWidestBoundOnlyIfOldHandlesMayBeLeft) {
+  for (const bool has_stragglers : {false, true}) {
+    model = {};
+    statistics = Statistics{2, {}, model};
+    for (const Nanos now : {100ms, 200ms}) answered(model_at(now), {.has_stragglers = has_stragglers});
+    EXPECT_EQ(report.widest_recent_error == kUnbounded, has_stragglers);
+  }
+}
+
 TEST_F(StatisticsTest, BlamesNoSilenceForANewSteeringLimit) {
   for (const Nanos now : {100ms, 200ms, 300ms}) unanswered(model_at(now), {.steering_limit_ppm = 2});
   answered(model_at(400ms, Status::kHoldover), {.steering_limit_ppm = 1});
