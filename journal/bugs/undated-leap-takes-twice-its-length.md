@@ -12,3 +12,6 @@ A date on another timescale counts as none. A tester restarted the daemon with a
 **Test.** `Leads.FromALeapUnderAnUndatedMarkerAreGoneWithinThreeSeconds`, in tests/sync/leads_test.cpp, is expected to fail.
 
 **Narrowed by the [ceiling](../ceiling.md).** Any marker now holds the clock at the ceiling, dated or not, so only a leap that has been read is slewed away. `Leads.FromALeapWithNoMarkerAreGoneWithinThreeSeconds` is expected to fail.
+
+**Widened by the observers' [trail](member-reads-below-an-observer.md).** If the marker has no date, a leap also counts if an observer has read it, or if any user has written a false trail. That adds the holdover margin at most, so SYNCED takes up to 60 s by default.
+No record of an observer's can be told from a false one, and order comes first. `Order.AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin` holds that limit, and its last check is expected to fail.

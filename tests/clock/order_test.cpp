@@ -794,6 +794,7 @@ TEST_F(Order, AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin) {
   EXPECT_LE(now(clock).time_ns, ns(rig.truth() + 67us));
   rig.mark_undated();
   EXPECT_LE(now(clock).time_ns, margin + kQuantum.count());
+  known_bug("undated-leap-takes-twice-its-length", now(clock).time_ns <= ns(rig.truth() + 67us));
 }
 
 TEST_F(Order, AJumpBackWithinAQuantumPutsNoMemberBelowAnotherAndNoThreadBelowItsHandle) {
