@@ -30,6 +30,6 @@ The segment is marked for removal at once, so it lasts as long as any handle or 
 **Open** if the counter goes back under the marker, or either program has no trail. A container has its own System V memory as a rule, and under a seccomp filter the library does not risk the calls. Nor does a handle get one later if none existed at its opening. The cure there is to admit the program as a member.
 
 **Cost.** If the counter leaps ahead under an undated marker, an observer that has read the leap delays SYNCED as a member would, and so does a false trail. The tester of the fixes saw 9.9 s for a leap of 5 s. The most is twice the margin, or 60 s by default.
-Any user can also wipe the trail, which brings the old disorder back, or free its page, which costs each observer a page fault.
+Any user can also wipe the trail, which brings the old disorder back, or free its page, which [stalls observers](any-user-stalls-an-observer.md).
 
 **Tests.** `Order.NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate` and `Order.AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin`. `Order.NorIfTheCounterGoesBackUnderIt` is expected to fail. The drawn histories have no trail.

@@ -134,7 +134,7 @@ struct Page {
   PathField region;
   // One that the agent could not judge, since it had lost the files of that epoch. Their handles can.
   transport::Checksummed<transport::HostConsent> consent;
-  std::uint64_t has_tails;  // 1 if the page and the ceiling were given room past their ends.
+  std::uint64_t has_tails;      // 1 if the page and the ceiling were given room past their ends.
   std::uint64_t consent_as_of;  // The last generation that the region knew of then, or 0.
   transport::Checksummed<TrailName> trail;
   // A generation that has been put in force, plus kEnded once the page has. The ceiling names that generation

@@ -1,5 +1,7 @@
 // What one handle may and may not go back for, and what handles can know of each other's readings.
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <cstring>
 #include <fstream>
@@ -795,6 +797,25 @@ TEST_F(Order, AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin) {
   rig.mark_undated();
   EXPECT_LE(now(clock).time_ns, margin + kQuantum.count());
   known_bug("undated-leap-takes-twice-its-length", now(clock).time_ns <= ns(rig.truth() + 67us));
+}
+
+TEST_F(Order, NobodyCanMakeAnObserversReadTakeAPageFault) {
+  if (!SocketPermit::has_no_filter()) GTEST_SKIP() << "a handle under a seccomp filter has no trail";
+  const Handle observer = open_as_observer(rig);
+  const auto faults_in_a_read = [&] {
+    rig.advance(1ms);
+    rusage start{};
+    rusage end{};
+    ::getrusage(RUSAGE_THREAD, &start);
+    now(observer);
+    ::getrusage(RUSAGE_THREAD, &end);
+    return end.ru_minflt - start.ru_minflt;
+  };
+  for (int read = 0; faults_in_a_read() != 0; ++read) ASSERT_LT(read, 100);
+  const platform::Mapping file(rig.page, platform::Access::kRead);
+  const Trail::Attached trail = Trail::attach(file.as<Page>().trail.read().value());
+  ASSERT_EQ(::madvise(trail.get(), sizeof(Trail), MADV_REMOVE), 0);
+  known_bug("any-user-stalls-an-observer", faults_in_a_read() == 0);
 }
 
 TEST_F(Order, AJumpBackWithinAQuantumPutsNoMemberBelowAnotherAndNoThreadBelowItsHandle) {
