@@ -6,9 +6,9 @@
 
 **Cause.** The first reads have made the kernel's timer [an early bell](../replaced-calls.md).
 
-**What is fixed.** The library follows a timer's last duplicate, from `dup` or `fcntl`, which is the case that was found.
+**What is fixed.** The library follows a timer's last duplicate, from `dup` or `fcntl`, which is the case that was found. It replaces `readv` too.
 
-**What is open.** `readv`, `io_uring`, an older duplicate, and a process that is sent the descriptor. Each call could be replaced but the last and `io_uring`, where no code of ours runs.
+**What is open.** `io_uring` and a process that is sent the descriptor, where no code of ours runs. Also `preadv2` and any duplicate but the last, which could be followed and are not.
 A bell that rang only once would leave such a reader blocked for good, which is worse. A timer that is never given to `read` is never early.
 
-**Test.** `test_timers[read_through_a_duplicate]`. `test_a_timer_that_is_read_by_another_call_is_not_early` is expected to fail.
+**Test.** `test_timers[read_through_a_duplicate]`. `test_a_timer_that_is_read_unseen_is_not_early` is expected to fail.

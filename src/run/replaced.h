@@ -8,6 +8,7 @@
 #include <sys/epoll.h>
 #include <sys/select.h>
 #include <sys/timerfd.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -46,6 +47,7 @@ constexpr auto kPassedOn = std::to_array<std::string_view>({"__poll_chk",
                                                             "pthread_rwlock_clockrdlock",
                                                             "pthread_rwlock_clockwrlock",
                                                             "read",
+                                                            "readv",
                                                             "select",
                                                             "sem_clockwait",
                                                             "syscall",

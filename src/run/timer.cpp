@@ -139,6 +139,11 @@ bool Timer::is_set_in_kernel(int file) const {
          plain_time(&setting.it_interval) == period_.load();
 }
 
+bool Timer::is_at(int file) const {
+  const KeptErrno kept;
+  return is_set_in_kernel(file);
+}
+
 std::optional<Timer::Setting> Timer::set_kernels(int file, int flags, itimerspec setting, itimerspec* old) {
   const std::int64_t given = first_expiry(setting);
   const bool absolute = (flags & TFD_TIMER_ABSTIME) != 0;

@@ -34,6 +34,8 @@ class Timer {
   // whole ms.
   [[nodiscard]] static std::optional<std::int64_t> renew_bells();
 
+  [[nodiscard]] bool is_at(int file) const;
+
   // Its number has come to mean another timer.
   void forget(int file);
 

@@ -63,6 +63,15 @@ COTIME_REPLACES ssize_t read(int file, void* buffer, size_t size) {
   return timer != nullptr ? timer->read(file, buffer, size) : COTIME_NEXT(read)(file, buffer, size);
 }
 
+COTIME_REPLACES ssize_t readv(int file, const iovec* parts, int count) {
+  Timer* const timer = Timer::find_to_read(file);
+  const bool whole =
+      timer != nullptr && parts != nullptr && count > 0 && parts->iov_len >= sizeof(std::uint64_t);
+  // The number may be another file's by now, which needs all the parts.
+  return whole && timer->is_at(file) ? timer->read(file, parts->iov_base, parts->iov_len)
+                                     : COTIME_NEXT(readv)(file, parts, count);
+}
+
 // NOLINTNEXTLINE(bugprone-reserved-identifier)
 COTIME_REPLACES ssize_t __read_chk(int file, void* buffer, size_t size, size_t room) {
   Timer* const timer = size <= room ? Timer::find_to_read(file) : nullptr;

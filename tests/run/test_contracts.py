@@ -39,7 +39,7 @@ def test_loops_that_sleep(press, case):
                                   "forked_within_a_read", "handler_within_a_read", "stopped_within_a_read",
                                   "put_off_within_a_read", "put_off_through_a_duplicate", "little_to_spare",
                                   "slow", "tight", "overruns_once", "drained", "pulses",
-                                  "read_through_a_duplicate", "polled_unseen"])
+                                  "read_through_a_duplicate", "read_by_readv", "polled_unseen"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
 

@@ -201,6 +201,13 @@ void read_through_a_duplicate() {
   });
 }
 
+void read_through_an_older_duplicate() {
+  go_on_reading([] {
+    static const std::array duplicates{::dup(timer), ::dup(timer)};
+    return expiries(duplicates[0]);
+  });
+}
+
 void read_by_readv() {
   go_on_reading([] {
     std::int64_t count = 0;
@@ -245,6 +252,7 @@ int main(int /*argc*/, char** argv) {
                          {"put_off_through_a_duplicate", put_off_through_a_duplicate},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
+                         {"read_through_an_older_duplicate", read_through_an_older_duplicate},
                          {"polled_unseen", polled_unseen},
                          {"read_by_readv", read_by_readv},
                          {"read_through_a_duplicate", read_through_a_duplicate},
