@@ -140,6 +140,6 @@ All the changes above were taken out again, and are in `experiments/longer_round
 - A guest that floods the ring under 24 names got 189 requests answered each millisecond, and the daemon took a whole core. We take the larger credit of a booking for the cause.
 - After its region was unplugged, a guest wrote to another program's device in `test_only_cotimes_own_devices_are_written_or_believed`, in six runs of six. That test passes at afa75ef, shortly before these changes. We did not trace it.
 
-Without them, the slow path and the device's test each passed in one run. The flood was not run again.
+Without them, the slow path and the device's test each passed in one run. Much later we ran such a flood again, once, beside 24 guests. The daemon took 18% of a core with no flood, 30% with one name and 51% with 24. No guest dropped out, and all were back 0.24 s after a marker.
 The fix for an idle host that looks busy after a pause went with them, since it had not been tested alone. It is the first thing to try again.
 The release's figures were measured with the longer rounds, and not again without them.

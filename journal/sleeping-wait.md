@@ -79,6 +79,19 @@ Fewer late pairs take [a second thread](cycle.md).
 A thread that sleeps can be woken late by the host, and one that spins cannot. At 4 kHz one sleeping thread left two guests apart 1.5 times as often as a spin loop here.
 In the noisier runs it was two to six times: 0.09 to 0.13% against 0.02 to 0.07%. With a backup it was 0.003 to 0.03%.
 
+## Where the late ticks come from
+
+`experiments/late_ticks` times each of a cycle's sleeps, and reads the kernel's count of its waits for a core. These are the ticks over 100 µs late, in one run of each rate at SCHED_FIFO on a busy VM.
+
+| | 1 kHz, of 10,000 | 4 kHz, of 30,000 |
+|---|---|---|
+| the library asked to sleep past the tick | 0 | 0 |
+| another task had the core | 2 | 0 |
+| the idle core woke late | 27 | 9 |
+| the core stood still while the thread ran | 6 | 3 |
+
+So three in four are the price of sleeping under a hypervisor, and a spin loop would have had the rest too.
+
 ## The rule by the length of a wait
 
 | the wait is | it |
