@@ -8,6 +8,7 @@
 
 **Fix.** The agent copies the consent to the new page, and [each handle judges it](spent-consent-sets-handles-back.md) by its old files. That also works if the region is new, or the clock starts from a marker's date.
 The host is answered only once the new clock has a time, so an agent that dies sooner takes no consent along.
+The tester of the fixes found that a marker on the timescale before still held the new clock up. Its date now gives way to the consent, as the bequest does.
 
 Three fixes came before that one.
 
@@ -17,4 +18,4 @@ Three fixes came before that one.
 | Do not start from a marker's date while a consent stands | CI found a clock with no time |
 | Take the epoch from the bequest | An old copy of the region set handles back |
 
-**Tests.** `ConsentsAndHandles.OneThatNoAgentHasReadReleasesThem`, and the three after it.
+**Tests.** `ConsentsAndHandles.OneThatNoAgentHasReadReleasesThem`, and the four after it.

@@ -129,7 +129,9 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   if (ours) next->page.consent_as_of = bequest->generation;
   // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
   const records::Dated& date = view.marked;
-  if (had_time_ && !reach && date.timescale != 0 && date.time >= view.host.time)
+  const std::uint64_t consented = next->host_status().consented_timescale.load();
+  const bool binds = date.timescale != 0 && (consented == 0 || consented == date.timescale);
+  if (had_time_ && !reach && binds && date.time >= view.host.time)
     reach = {date.time, date.timescale, date.timescale};
   if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),

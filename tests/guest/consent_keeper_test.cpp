@@ -185,7 +185,14 @@ TEST_F(ConsentsAndHandles, OneThatNoAgentHasReadReleasesThem) {
 
 TEST_F(ConsentsAndHandles, SoItDoesIfAMarkerCameWhileTheDaemonWasDown) {
   lose_both_files();
+  rig.host_status().consented_timescale = rig.timescale;
   rig.mark();
+  EXPECT_TRUE(handle_goes_back());
+}
+
+TEST_F(ConsentsAndHandles, OrIfOneCameOnTheTimescaleBefore) {
+  rig.mark();
+  lose_both_files();
   EXPECT_TRUE(handle_goes_back());
 }
 
