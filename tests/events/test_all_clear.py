@@ -6,6 +6,7 @@ import json
 import mmap
 import os
 import random
+import re
 import shutil
 import struct
 import subprocess
@@ -15,19 +16,22 @@ from collections import namedtuple
 from itertools import groupby, pairwise
 
 from rig import PREFIX, WITH_BINDING
-from test_audit import SECOND, text_of
+from test_audit import EXIT_CODES, SECOND, text_of
 from test_random_faults import APPLICATION
 
 Reading = namedtuple("Reading", "before after is_clean")
 ABSENCES = "guest_stopped", "guest_missing"
+NO_LOG = rb"cotime: (no guest .* has a region or an event log|.* has no event log, or none yet.*)\n"
+UNWATCHED = rb"cotime: the log cannot speak for these stretches.*\n(  .* to .*\n)+"
 MARGIN_S = 1
 # A bad stretch may start at the agent's last round.
 WIDENING = SECOND * 3 // 10
 CALM_AFTER = 10 * SECOND
+DAY = 86400 * SECOND
 
 
 class Shop:
-    """The guest `steady` rides out every fault, so that only the others can spoil an all-clear."""
+    """The guest `steady` rides out the others' faults, so that only they can then spoil an all-clear."""
 
     def __init__(self, plant, draw):
         self.plant, self.draw = plant, draw
@@ -39,6 +43,7 @@ class Shop:
                                    "CLOCK_STEP": str(step)}
         self.state = plant.folder / "host"
         self.applications, self.left = {}, {}
+        self.began = self.now() - 2 * DAY
         plant.start_daemon(env=self.env)
         self.launch("steady")
         plant.wait_until("steady", "SYNCED")
@@ -61,6 +66,8 @@ class Shop:
         time.sleep(self.draw.choice([0.3, 2]))
         yield name
         self.plant.kill(self.applications[name])
+        if self.plant.agents[name].poll() is None:  # Only a running agent can be asked by its clock.
+            check_guest(self, name, self.began, self.now(), [self.own_place(name)])
         self.plant.agents[name].terminate()
         self.plant.agents[name].wait()
         (self.plant.regions / f"guest-{name}").unlink(missing_ok=True)
@@ -93,23 +100,49 @@ class Shop:
         (self.state / f"events/guest-visitor{len(self.applications)}").touch()
         self.visit()
 
-    def visit_on_a_failing_disk(self):
-        logs, aside = self.state / "events", self.plant.folder / "aside"
-        with self.visitor() as name:
-            logs.rename(aside)
-            self.replace(logs, lambda: logs.touch(exist_ok=False))
-            self.lose_agent(name)
+    @contextlib.contextmanager
+    def failing(self, folder):
+        aside = folder.rename(self.plant.folder / "aside")
+        self.replace(folder, lambda: folder.touch(exist_ok=False))
+        yield
         time.sleep(1)
-        logs.unlink()
-        self.replace(logs, lambda: aside.rename(logs))
+        folder.unlink()
+        self.replace(folder, lambda: aside.rename(folder))
+
+    @contextlib.contextmanager
+    def restored(self, folder):
+        backup = self.plant.folder / "backup"
+        self.replace(backup, lambda: shutil.copytree(folder, backup))
+        yield
+        time.sleep(1.5)
+        self.replace(folder, lambda: backup.rename(folder))
+
+    def visit_on_a_failing_disk(self):
+        with contextlib.ExitStack() as after_it, self.visitor() as name:
+            after_it.enter_context(self.failing(self.state / "events"))
+            self.lose_agent(name)
 
     def visit_and_restore(self):
-        backup = self.plant.folder / "backup"
-        with self.visitor() as name:
-            self.replace(backup, lambda: shutil.copytree(self.state / "events", backup))
+        with contextlib.ExitStack() as after_it, self.visitor() as name:
+            after_it.enter_context(self.restored(self.state / "events"))
             self.draw.choice([lambda: self.lose_agent(name), self.visit])()
-        time.sleep(1.5)
-        self.replace(self.state / "events", lambda: backup.rename(self.state / "events"))
+
+    def visit_in_pairs(self):
+        with self.visitor() as first, self.visitor() as second:
+            self.lose_agent(self.draw.choice([first, second]))
+
+    def mark_steady(self, its_disk):
+        with its_disk(self.plant.folder / "steady"):
+            for _ in range(self.draw.choice([1, 3])):
+                self.plant.on_host("mark", "steady")
+                time.sleep(0.5)
+        time.sleep(2)  # For its margin.
+
+    def mark_on_a_failing_disk(self):
+        self.mark_steady(self.failing)
+
+    def mark_and_restore(self):
+        self.mark_steady(self.restored)
 
     def visit_with_full_logs(self):
         """Blank lines and slots fill them, so that each write rotates."""
@@ -128,11 +161,20 @@ class Shop:
             self.step[0] -= 5 * SECOND
             time.sleep(self.draw.choice([0, 1]))
             self.lose_agent(name)
+            if self.plant.agents[name].poll() is not None:
+                check_guest(self, name, self.began, self.now(), [("--state", self.plant.folder / name)])
+                # Or a later step would hide this one: see test_unseen_steps.py.
+                self.plant.boot(name, "--max-unchecked-s", MARGIN_S, env=self.env)
 
     def set_clock_back_and_forth(self):
-        self.step[0] -= 86400 * SECOND
+        self.step[0] -= DAY
         time.sleep(2)
-        self.step[0] += 86400 * SECOND
+        self.step[0] += DAY
+
+    def set_clock_ahead_for_a_dropout(self):
+        with self.visitor() as name:
+            self.step[0] += self.draw.choice([3, 3600]) * SECOND
+            self.lose_agent(name)
 
     @staticmethod
     def replace(folder, take_its_place):
@@ -146,20 +188,27 @@ class Shop:
     def readings(self, name):
         file = self.plant.folder / f"{name}.read"
         file.touch()
-        return sorted(map(Reading._make, struct.iter_unpack("qqq", file.read_bytes())))
+        return list(map(Reading._make, struct.iter_unpack("qqq", file.read_bytes())))
 
     def ask(self, command, since, until, place):
         result = subprocess.run([PREFIX / "bin/cotime", command, *place, "--since", text_of(since), "--until",
                                  text_of(until), "--json"], capture_output=True, env=self.env, check=False)
-        has_no_log = result.returncode in (2, 3) and b"event log" in result.stderr
-        assert has_no_log or (result.returncode in (0, 1, 3) and result.stdout), result
-        return result.returncode, json.loads(result.stdout or "null")
+        if result.returncode in (2, 3) and re.fullmatch(NO_LOG, result.stderr) and not result.stdout:
+            return result.returncode, None
+        answer = json.loads(result.stdout or "null")
+        # A command that has crashed exits 3 too.
+        if command == "audit":
+            assert answer and not result.stderr and result.returncode == EXIT_CODES[answer["verdict"]], result
+        else:
+            assert answer is not None and result.returncode == (3 if result.stderr else 0), result
+            assert not result.stderr or re.fullmatch(UNWATCHED, result.stderr), result
+        return result.returncode, answer
 
     def all_clears(self, name, since, until, place):
         """Of each command. A guest that has left stays listed, which says nothing of another."""
         code, lines = self.ask("events", since, until, place)
         return (self.ask("audit", since, until, place)[0] == 0,
-                code == 0 and all(line["guest"] != name and line["cause"] in ABSENCES for line in lines))
+                code == 0 and all(line.get("guest") != name and line["cause"] in ABSENCES for line in lines))
 
     def stretches(self, since, until, place, verdict):
         answer = self.ask("audit", since, until, place)[1] or {"guests": []}
@@ -169,13 +218,17 @@ class Shop:
     def whole_host(self):
         return [("--regions", self.plant.regions), ("--state", self.state)]
 
+    def own_place(self, name):
+        return "--clock", self.plant.clock(name)
+
     def places_of(self, name):
         return [*((name, *place) for place in self.whole_host()), ("--state", self.plant.folder / name)]
 
 
 FAULTS = [Shop.visit, Shop.leave_in_an_outage, Shop.visit_in_an_outage, Shop.visit_on_a_full_disk,
           Shop.visit_on_a_failing_disk, Shop.visit_and_restore, Shop.set_clock_back_for_a_dropout,
-          Shop.set_clock_back_and_forth, Shop.visit_with_full_logs]
+          Shop.set_clock_back_and_forth, Shop.set_clock_ahead_for_a_dropout, Shop.visit_with_full_logs,
+          Shop.visit_in_pairs, Shop.mark_on_a_failing_disk, Shop.mark_and_restore]
 
 
 def taken_in(readings, since, until):
@@ -183,11 +236,14 @@ def taken_in(readings, since, until):
     return [reading for reading in part if reading.after <= until]
 
 
-def check_guest(shop, name, since, until):
+def check_guest(shop, name, since, until, places, unnamed=()):
     """Returns how many of its readings were not clean."""
-    readings = shop.readings(name)
+    as_taken = shop.readings(name)
+    readings = sorted(as_taken)
+    # If the clock has been set back, another pass's readings may lie between the two.
+    spoiled_until = {one.before: after.before for one, after in pairwise(as_taken) if not one.is_clean}
     spoiled = [reading for reading in readings if not reading.is_clean]
-    for place in shop.places_of(name):
+    for place in places:
         for good in shop.stretches(since, until, place, "good"):
             assert not taken_in(spoiled, *good), (name, place, good)
         for first, last in shop.stretches(since, until, place, "bad"):
@@ -196,31 +252,46 @@ def check_guest(shop, name, since, until):
             # Bad time has no long run of readings with none among them that is spoiled.
             marks = [first, *(reading.before for reading in taken_in(spoiled, first, last)), last]
             for one, other in pairwise(marks):
-                assert not taken_in(readings, one + WIDENING, other - WIDENING), (name, place, first, last)
+                start = max(one, spoiled_until.get(one, one)) + WIDENING
+                assert not taken_in(readings, start, other - WIDENING), (name, place, first, last)
     for _, together in groupby(spoiled, lambda reading: reading.before // (SECOND // 2)):
         reading = shop.draw.choice(list(together))
-        for place in *shop.whole_host(), *shop.places_of(name):
+        for place in *unnamed, *places:
             assert not any(shop.all_clears(name, *reading[:2], place)), (name, place, reading)
     return len(spoiled)
+
+
+def pass_calm_time(shop, after_a_fault, before_a_fault):
+    """Gives the part of it that has no fault within 10 s."""
+    since = shop.now() + after_a_fault * CALM_AFTER
+    length = shop.draw.randint(3, 6) * SECOND
+    time.sleep(((after_a_fault + before_a_fault) * CALM_AFTER + length) / SECOND)
+    return since, since + length
 
 
 def test_no_all_clear_covers_a_spoiled_reading_and_calm_time_has_one(plant):
     seed = int(os.environ.get("COTIME_SEED", 1))
     print(f"COTIME_SEED={seed}")
     shop = Shop(plant, random.Random(seed))
-    since = shop.now() - 2 * 86400 * SECOND
-    time.sleep(5)  # For the margin of `steady`.
-    first_calm = shop.now() - 2 * SECOND, shop.now() - SECOND
-    for fault in shop.draw.sample(FAULTS, len(FAULTS)):
-        print(shop.now(), fault.__name__)
-        fault(shop)
-    calm = shop.now() + CALM_AFTER
-    time.sleep(CALM_AFTER / SECOND + 3)
+    time.sleep(3)  # The host's verdict is unknown around a guest's coming.
+    faults = shop.draw.sample(FAULTS, len(FAULTS))
+    middle = shop.draw.randrange(1, len(faults))
+    calms = []
+    for run in faults[:middle], faults[middle:], []:
+        calms.append(pass_calm_time(shop, bool(calms), bool(run)))
+        for fault in run:
+            print(shop.now(), fault.__name__)
+            fault(shop)
     until = shop.now()
 
-    assert sum(check_guest(shop, name, since, until) > 0 for name in shop.applications) >= 6
-    for place in *shop.whole_host(), *shop.places_of("steady"):
-        print(shop.ask("audit", calm, until, place), shop.ask("events", since, until, place))
-        assert all(shop.all_clears("steady", calm, until, place)), place
-    for place in shop.places_of("steady"):
-        assert all(shop.all_clears("steady", *first_calm, place)), place
+    spoiled = [check_guest(shop, name, shop.began, until, shop.places_of(name), shop.whole_host())
+               for name in shop.applications]
+    assert sum(map(bool, spoiled)) >= 9
+    assert check_guest(shop, "steady", shop.began, until, [shop.own_place("steady")])
+    assert plant.daemon.poll() is plant.agents["steady"].poll() is shop.applications["steady"].poll() is None
+    tenths = [(start, start + SECOND // 10 - 1) for calm in calms for start in range(*calm, SECOND // 10)]
+    for place in *shop.whole_host(), *shop.places_of("steady"), shop.own_place("steady"):
+        unclear = [tenth for tenth in tenths if not all(shop.all_clears("steady", *tenth, place))]
+        print(f"{place}: both commands clear {1 - len(unclear) / len(tenths):.1%} of {len(tenths) / 10} s")
+        assert len(unclear) <= len(tenths) / 100, shop.ask("audit", *unclear[0], place)
+        assert not any(shop.stretches(*calm, place, "bad") for calm in calms), place
