@@ -17,6 +17,7 @@
 #include "platform/detached.h"
 #include "platform/file_facts.h"
 #include "platform/held_folder.h"
+#include "regions/allow_list.h"
 #include "regions/entries.h"
 
 namespace cotime::host {
@@ -203,10 +204,13 @@ class EventLog final : public Service {
   void note_arrivals(std::vector<GuestView> since_last_look) {
     const Nanos missed = utc_now() - (read_clock(CLOCK_BOOTTIME) - std::exchange(looked_, called_));
     add_regions(since_last_look, guests_);
+    std::optional<regions::ListedFiles> listed;
     for (const GuestView& guest : since_last_look) {
       if (guest.deleted || arrivals_.contains(guest.name)) continue;
       const Nanos made = platform::birth_of(guest.region->path());
       arrivals_[guest.name] = made;
+      if (!listed) listed.emplace(context_.options.regions);
+      if (listed->has_lost_one_of(guest.region->path())) continue;  // Its applications may never have left.
       const bool is_dated = looks_ == 0 || made != Nanos{};
       writer_.add_sighting(guest.name,
                            {.utc = is_dated ? std::min(made, missed) : missed, .is_arrival = true});

@@ -51,7 +51,7 @@ class Orphans {
   std::filesystem::path regions_;
   std::future<regions::Strays> search_;
   std::chrono::steady_clock::time_point next_search_;
-  regions::Strays strays_{.may_be_more = regions::has_lost_a_region(regions_)};
+  regions::Strays strays_{.may_be_more = regions::has_lost_a_vm(regions_)};
   std::uint64_t launches_ = 0;  // The imprint of their folder.
   std::chrono::steady_clock::time_point next_look_;
   std::vector<GuestView> present_;

@@ -7,6 +7,7 @@
 
 #include "platform/file_facts.h"
 #include "platform/lease.h"
+#include "regions/predecessors.h"
 
 namespace cotime::host {
 namespace {
@@ -78,10 +79,10 @@ void RegionHolders::follow(regions::AllowList& record) {
     lost = lost_.erase(lost);
     files_.erase(member.serial);
     if (!held.has_value()) continue;
-    const bool has_another = had_stragglers(member) || std::ranges::any_of(lost_, [&](const Lost& other) {
-                               return other.member.name == member.name;
-                             });
-    record.end_loss(*member.mapping, has_another);
+    record.end_loss(*member.mapping);
+    const bool has_another = lost_.empty() ? had_stragglers(member) && regions::has_lost_a_region(member.mapping->path().parent_path())
+        : std::ranges::any_of(lost_, [&](const Lost& other) { return other.member.name == member.name; });
+    if (!has_another) record.clear_guest(*member.mapping);
   }
 }
 

@@ -20,14 +20,6 @@ namespace fs = std::filesystem;
 
 namespace {
 
-// The oldest but for the main one, if there is any.
-pid_t live_thread_of(pid_t process) {
-  for (const fs::path& thread : entries_of(proc_folder(process) / "task")) {
-    if (const pid_t id = std::stoi(thread.filename()); id != process) return id;
-  }
-  return process;
-}
-
 // Whether it is in memory that was mounted just after /proc, as the container was set up. Any later date will
 // not do, since the system clock may have been set back between the host's mounts and the container's.
 bool is_containers_own(const fs::path& folder) {
@@ -54,6 +46,13 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
        entry.increment(error))
     entries.push_back(entry->path());
   return entries;
+}
+
+pid_t live_thread_of(pid_t process) {
+  for (const fs::path& thread : entries_of(proc_folder(process) / "task")) {
+    if (const pid_t id = std::stoi(thread.filename()); id != process) return id;
+  }
+  return process;
 }
 
 std::vector<pid_t> all_processes() {

@@ -14,6 +14,8 @@ namespace cotime::platform {
 [[nodiscard]] std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder);
 
 [[nodiscard]] std::vector<pid_t> all_processes();
+// The oldest but for the main one, if there is any.
+[[nodiscard]] pid_t live_thread_of(pid_t process);
 // Without those of this name, which only share another's memory: see detached.h.
 // One whose main thread has ended goes by another thread's id, since /proc shows nothing under its own.
 constexpr const char* kDetachedProcess = "cotime-disk";

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <fstream>
 #include <memory>
-#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -49,6 +48,7 @@ struct Search {
   [[nodiscard]] bool is_suspect(pid_t process) const {
     std::ifstream maps{platform::proc_folder(process) / "maps"};
     if (!maps) return platform::is_closed_to_us(process);
+    if (maps.peek() == EOF) maps = std::ifstream{platform::proc_folder(platform::live_thread_of(process)) / "maps"};
     for (std::string line; std::getline(maps, line);) {
       if (line.ends_with(page.native() + " (deleted)")) return true;
       std::string range;
@@ -69,13 +69,15 @@ struct Search {
   [[nodiscard]] pid_t run(pid_t first) const {
     if (first != 0 && is_suspect(first)) return first;
     // A look takes about this long, so all the guests of a host together take about one core.
-    constexpr Nanos kOneLook = std::chrono::microseconds{100};
-    Nanos rest = kOneLook * std::ssize(platform::entries_of(region.parent_path()));
+    constexpr Nanos kOneLook = std::chrono::microseconds{200};
+    const Nanos rest = kOneLook * std::ssize(platform::entries_of(region.parent_path()));
     std::set<pid_t> seen{platform::program_id()};
-    // A holder may fork and exit before its turn.
-    for (std::size_t before = 0; std::exchange(before, seen.size()) != seen.size(); rest = {}) {
-      const auto processes = platform::processes_by_real_user();
-      for (const pid_t process : processes | std::views::values | std::views::join) {
+    // A holder may fork and exit before its turn. But on a busy machine no pass is the last.
+    constexpr int kPasses = 3;
+    constexpr int kLooksToAListing = 30;
+    for (int pass = 0; pass < kPasses; ++pass) {
+      platform::sleep_for(kLooksToAListing * rest);
+      for (const pid_t process : platform::all_processes()) {
         if (!seen.insert(process).second) continue;
         if (is_suspect(process)) return process;
         platform::sleep_for(rest);
@@ -102,18 +104,26 @@ bool Survivors::are_possible(const Files& next, bool was_here, bool was_set) {
   // Every handle has a region too, and the daemon notes when the last has left a lost one.
   if (!sources_.in_vm) {
     const regions::ListedFiles listed{sources_.region.parent_path()};
-    const bool has_lost_one = listed.has_lost_one_of(sources_.region);
-    if (has_lost_one && can_search_) return true;
+    if (listed.has_lost_one_of(sources_.region) && can_search_) return true;
     // Only an agent notes the loss of the region that it makes anew.
     const bool is_new =
         next.claim().page == 0 &&
         (reinterpret_cast<const transport::RegionHeader*>(next.notes.region)->made_by_agent != 0 ||
          !regions::has_lost_a_region(sources_.region.parent_path()));
-    if ((is_new || sources_.region_was_free) && !has_lost_one && listed.complete()) return false;
+    const bool is_clear = is_new || sources_.region_was_free;
+    if (is_clear && listed.has_lost_none_of(sources_.region)) return false;
+    will_ask_record_ = is_clear && !was_here && was_set;
   }
   if (was_here || !was_set || !places_) return was_here || was_set;
   places_->ask(place_);
-  return places_->answer().value_or(false);
+  const bool is_same_place = places_->answer().value_or(false);
+  will_ask_record_ &= is_same_place;
+  return is_same_place;
+}
+
+void Survivors::start_over() {
+  search_ = {};
+  asks_record_ = std::exchange(will_ask_record_, false);
 }
 
 void Survivors::keep_note() {
@@ -121,6 +131,7 @@ void Survivors::keep_note() {
 }
 
 bool Survivors::are_gone() {
+  if (asks_record_ && regions::ListedFiles{sources_.region.parent_path()}.has_lost_none_of(sources_.region)) return true;
   if (!can_search_) return false;
   if (platform::is_ready(search_)) {
     suspect_ = search_.get();

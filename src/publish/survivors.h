@@ -28,10 +28,10 @@ class Survivors {
   // Leaves what the next agent needs for that. It does not wait for the disk.
   void keep_note();
 
-  // True once a search of all processes has found none. Only root can make one.
+  // True once the daemon has seen their region come free, or a search, which takes root, has found none.
   [[nodiscard]] bool are_gone();
-  // After another loss, of which a search under way says nothing.
-  void start_over() { search_ = {}; }
+  // After each loss, since what is under way says nothing of it.
+  void start_over();
 
  private:
   std::filesystem::path page_;
@@ -41,6 +41,8 @@ class Survivors {
   std::uint64_t place_;
   std::future<pid_t> search_;
   pid_t suspect_ = 0;
+  bool asks_record_ = false;  // All that can be left have a lost region.
+  bool will_ask_record_ = false;
 };
 
 }  // namespace cotime::clock

@@ -31,10 +31,14 @@ static_assert(sizeof(AllowedFiles) == AllowList::kSize);
 // More kinds of entry, which no inode will equal.
 constexpr std::uint64_t entry_of_lost(ino_t inode) { return ~std::uint64_t{inode}; }
 constexpr std::uint64_t kComplete = entry_of_lost(0);
-// Under this tag stands the name of a guest whose applications may still have an earlier region.
+// Remarks, each under a tag. A *loser* is a guest whose applications may still have an earlier region.
 constexpr std::uint64_t kTag = std::uint64_t{0xFFFFFF} << 40;
 constexpr std::uint64_t kLoser = std::uint64_t{0xFFFFFE} << 40;
-constexpr std::uint64_t entry_of_loser(std::uint64_t name) { return kLoser | (name & ~kTag); }
+constexpr std::uint64_t kFreed = std::uint64_t{0xFFFFFD} << 40;  // It is none, even if the record is not complete.
+constexpr std::uint64_t kNoVms = std::uint64_t{0xFFFFFC} << 40;  // An inode that is no VM's region.
+constexpr std::uint64_t remark(std::uint64_t tag, std::uint64_t on) { return tag | (on & ~kTag); }
+constexpr std::uint64_t entry_of_loser(std::uint64_t name) { return remark(kLoser, name); }
+constexpr bool is_remark(std::uint64_t entry) { return (entry & kTag) >= kNoVms && (entry & kTag) <= kLoser; }
 
 Access create_record(const std::filesystem::path& folder) {
   create_folder(folder);
@@ -87,10 +91,13 @@ bool AllowList::create(const std::filesystem::path& path) {
   const auto make = [&] {
     ino_t draft = 0;
     const bool created = create_region<Region>(path, [&](ino_t inode) {
-      add(draft = inode);
+      add(draft = inode); add(remark(kNoVms, inode));
       pass_on_consent(path);  // An agent that makes its own region knows which consents it has had.
     });
-    if (!created && draft != 0) replace(draft, 0);  // Another process was quicker.
+    if (!created && draft != 0) {  // Another process was quicker.
+      replace(draft, 0);
+      replace(remark(kNoVms, draft), 0);
+    }
     return created;
   };
   if (make()) return true;
@@ -112,6 +119,7 @@ void AllowList::accept(const platform::Mapping& file) {
                      ((size == transport::kRegionSize || size == kPmemFileSize) && cover(name_of(file)));
   if (foreign || !(cover(file.inode()) || known)) check_header<Region>(header, file.path());
   enter(file);
+  if (ring) add(remark(kNoVms, file.inode()));
   if (!ring && access_ == Access::kWrite && cover(kComplete) && note_name(file_.path(), name_of(file)))
     file.as<records::Claim>(records::kClaimOffset).first_of_its_name = file.inode();
   if (ring || (keeper_ == Keeper::kAgent && header.home_folder != 0)) return;
@@ -126,6 +134,7 @@ void AllowList::enter(const platform::Mapping& file) {
 
 void AllowList::forget(const platform::Mapping& file) {
   replace(file.inode(), 0);
+  if (!cover(entry_of_lost(file.inode()))) replace(remark(kNoVms, file.inode()), 0);
   if (std::error_code gone; !std::filesystem::exists(file.path(), gone)) replace(name_of(file), 0);
 }
 
@@ -134,9 +143,14 @@ void AllowList::note_loss(const platform::Mapping& file, bool had_notice) {
   if (!had_notice) add(entry_of_lost(file.inode()));
 }
 
-void AllowList::end_loss(const platform::Mapping& file, bool has_another) {
+void AllowList::end_loss(const platform::Mapping& file) {
   replace(entry_of_lost(file.inode()), 0);
-  if (!has_another) replace(entry_of_loser(name_of(file)), 0);
+  replace(remark(kNoVms, file.inode()), 0);
+}
+
+void AllowList::clear_guest(const platform::Mapping& file) {
+  if (!cover(kComplete)) add(remark(kFreed, name_of(file)));
+  replace(entry_of_loser(name_of(file)), 0);
 }
 
 void AllowList::note_complete() { add(kComplete); }
@@ -179,11 +193,23 @@ ListedFiles::ListedFiles(const std::filesystem::path& folder) {
 }
 
 bool ListedFiles::empty() const {
-  return std::ranges::all_of(entries_, [](std::uint64_t entry) { return (entry & kTag) == kLoser; });
+  return std::ranges::all_of(entries_, is_remark);
 }
 
 bool ListedFiles::has_lost_one_of(const std::filesystem::path& region) const {
   return entries_.contains(entry_of_loser(name_of(region)));
+}
+
+bool ListedFiles::has_lost_none_of(const std::filesystem::path& region) const {
+  return !has_lost_one_of(region) && (complete_ || entries_.contains(remark(kFreed, name_of(region))));
+}
+
+// Names are listed too, but hardly any is as small a number as an inode.
+bool ListedFiles::has_a_vm() const {
+  return std::ranges::any_of(entries_, [this](std::uint64_t entry) {
+    const std::uint64_t inode = std::min(entry, ~entry);
+    return (inode & kTag) == 0 && !entries_.contains(remark(kNoVms, inode));
+  });
 }
 
 bool ListedFiles::has(ino_t inode) const {
@@ -191,15 +217,15 @@ bool ListedFiles::has(ino_t inode) const {
 }
 
 void ListedFiles::tick_off(std::string_view name, ino_t inode) {
-  for (const std::uint64_t entry : {transport::identity_of(name), inode, entry_of_lost(inode)})
+  for (const std::uint64_t entry : {transport::identity_of(name), inode, entry_of_lost(inode), remark(kNoVms, inode)})
     entries_.erase(entry);
 }
 
-void ListedFiles::strike_off(const std::filesystem::path& folder) const try {
+void ListedFiles::strike_off(const std::filesystem::path& folder, bool losers_too) const try {
   if (empty()) return;
   AllowList record(folder);
   for (const std::uint64_t entry : entries_) {
-    if ((entry & kTag) != kLoser) record.replace(entry, 0);
+    if ((entry & kTag) != kFreed && ((entry & kTag) != kLoser || losers_too)) record.replace(entry, 0);
   }
 } catch (const std::runtime_error&) {
   return;  // They then still pass for lost.

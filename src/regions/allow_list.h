@@ -42,8 +42,9 @@ class AllowList {
 
   // For a region that has gone, and that its guest may still have. One that `had_notice` needs no marker.
   void note_loss(const platform::Mapping& file, bool had_notice);
-  // Once nobody has it, though its guest may still have another that was lost.
-  void end_loss(const platform::Mapping& file, bool has_another);
+  // Once nobody has it, and once nobody has any lost region of its guest.
+  void end_loss(const platform::Mapping& file);
+  void clear_guest(const platform::Mapping& file);
 
   // For the first daemon of a boot: no region can have been served and lost before this record began.
   void note_complete();
@@ -72,12 +73,15 @@ class ListedFiles {
   [[nodiscard]] bool complete() const { return complete_; }
   // Whether somebody may still have an earlier file of that region.
   [[nodiscard]] bool has_lost_one_of(const std::filesystem::path& region) const;
+  // Whether it is known that nobody has.
+  [[nodiscard]] bool has_lost_none_of(const std::filesystem::path& region) const;
+  [[nodiscard]] bool has_a_vm() const;
   [[nodiscard]] bool has(ino_t inode) const;
   [[nodiscard]] bool empty() const;
 
   void tick_off(std::string_view name, ino_t inode);
   // Takes what is left out of the folder's own record.
-  void strike_off(const std::filesystem::path& folder) const;
+  void strike_off(const std::filesystem::path& folder, bool losers_too) const;
 
  private:
   std::set<std::uint64_t> entries_;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "platform/file_facts.h"
 #include "platform/lease.h"
 #include "platform/scheduling.h"
 #include "regions/ownership.h"
@@ -13,8 +14,10 @@ namespace {
 namespace fs = std::filesystem;
 using platform::Access;
 
-constexpr char kYes = 'y';
-constexpr char kNo = 'n';
+// The answer is the file's length, which takes no room in a full file system.
+constexpr off_t kYes = 1;
+constexpr off_t kNo = 2;
+constexpr off_t kUnknown = 3;
 constexpr Nanos kPause = std::chrono::milliseconds{5};
 
 fs::path inquiry_path(const fs::path& folder, const std::string& guest) {
@@ -25,10 +28,10 @@ std::optional<bool> ask_daemon(const fs::path& inquiry, Nanos& patience) {
   remove_entry(inquiry);  // A command that was killed may have left one.
   create_entry(inquiry, {}, 0, 0600);
   const platform::Descriptor file = open_entry(inquiry, Access::kRead);
-  char answer = 0;
-  for (; patience > Nanos{} && ::read(file.get(), &answer, 1) == 0; patience -= kPause)
+  for (; patience > Nanos{} && platform::facts_of(file).st_size == 0; patience -= kPause)
     platform::sleep_for(kPause);
   remove_entry(inquiry);
+  const off_t answer = platform::facts_of(file).st_size;
   return answer == kYes || answer == kNo ? std::optional{answer == kYes} : std::nullopt;
 }
 
@@ -47,9 +50,9 @@ std::optional<bool> is_in_use(const fs::path& folder, const std::string& guest, 
 }
 
 void answer_inquiry(const fs::path& folder, const std::string& guest, std::optional<bool> in_use) try {
-  const char answer = !in_use.has_value() ? '?' : *in_use ? kYes : kNo;
+  const off_t answer = !in_use.has_value() ? kUnknown : *in_use ? kYes : kNo;
   [[maybe_unused]] const auto written =
-      ::write(open_entry(inquiry_path(folder, guest), Access::kWrite).get(), &answer, 1);
+      ::ftruncate(open_entry(inquiry_path(folder, guest), Access::kWrite).get(), answer);
 } catch (const std::runtime_error&) {
   return;
 }

@@ -1,7 +1,7 @@
 // Whether any process but the daemon has a region, for a program that cannot look into them all.
 //
 // The kernel tells only a file's one opener, so while a daemon runs the question goes to it. It is an empty
-// file in the folder, into which the daemon writes its answer.
+// file in the folder, whose length the daemon sets.
 #pragma once
 
 #include <filesystem>

@@ -89,11 +89,12 @@ class Search {
       result.unsearched.push_back("the processes of user " + std::to_string(unseen.first));
     if (unread && !as_launched) result.hidden = hidden();
     saw_everything_ = !unread && result.unsearched.empty();
-    if (saw_everything_ && record == Record::kMend) missing_from(listed_).strike_off(folder_);
+    if (saw_everything_ && record == Record::kMend) missing_from(listed_).strike_off(folder_, found_.empty());
     result.found = std::move(found_);
     return result;
   }
 
+  [[nodiscard]] bool lacks_a_vm() const { return listed_.complete() && missing_from(listed_).has_a_vm(); }
   [[nodiscard]] bool saw_everything() const { return saw_everything_; }
 
   [[nodiscard]] Predecessors::Hidden hidden() const {
@@ -304,9 +305,11 @@ Strays find_strays(const fs::path& folder, Record record) {
   for (const Predecessor& earlier : search.run(record).found) {
     if (!earlier.holders.empty()) strays.guests.insert(earlier.guest);
   }
-  strays.may_be_more = has_lost_a_region(folder) && !search.saw_everything();
+  strays.may_be_more = has_lost_a_vm(folder) && !search.saw_everything();
   return strays;
 }
+
+bool has_lost_a_vm(const fs::path& folder) { return Search({.folder = folder}, {}).lacks_a_vm(); }
 
 bool has_lost_a_region(const fs::path& folder) {
   return ListedFiles{folder}.complete() &&

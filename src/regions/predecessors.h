@@ -49,7 +49,7 @@ struct Predecessors {
 // The guests that run on lost regions.
 struct Strays {
   std::set<std::string> guests;
-  bool may_be_more = false;  // A region is known to be lost, and may be in a process that was not searched.
+  bool may_be_more = false;  // A VM's region is lost, and may be in a process that was not searched.
 };
 
 // With kMend, a search that saw everything strikes the regions that nobody has off the folder's record.
@@ -60,5 +60,6 @@ enum class Record : bool { kLeave, kMend };
 
 // By a record that goes back to the boot.
 [[nodiscard]] bool has_lost_a_region(const std::filesystem::path& folder);
+[[nodiscard]] bool has_lost_a_vm(const std::filesystem::path& folder);
 
 }  // namespace cotime::regions

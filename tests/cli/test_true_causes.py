@@ -80,12 +80,15 @@ def test_a_vm_that_was_launched_with_a_blank_device_has_a_series(plant, host):
 
 
 def host_is_good(plant):
-    return subprocess.call([PREFIX / "bin/cotime", "audit", "--regions", plant.regions, "--since", "1s"]) == 0
+    command = [PREFIX / "bin/cotime", "audit", "--regions", plant.regions, "--since", "1s", "--json"]
+    answer = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+    return json.loads(answer)["verdict"] == "good"
 
 
 @pytest.mark.parametrize("cause", ["blank device", "deletion in an outage"])
 def test_a_host_is_not_good_while_a_vm_runs_without_a_region(plant, host, cause):
     plant.boot("lathe")
+    plant.wait_for_logs()
     host.record.unlink()
     if cause == "blank device":
         plant.kill(plant.agents["press"])

@@ -84,7 +84,8 @@ def test_a_visitor_changes_nothing_of_a_hosts_past(press):
         press.let_a_round_fall_due()
         press.wait_until("press", "SYNCED")
     until = time.time_ns()
-    time.sleep(3)
+    time.sleep(3)  # The host is unknown around a guest's coming.
+    good_moment(("lathe", "--state", press.folder / "other"))
     before = ask()
     press.kill(press.agents["press"])
     shutil.copy(press.regions / "guest-press", other.regions / "draft").rename(other.regions / "guest-press")

@@ -133,6 +133,11 @@ def test_root_finds_out_when_the_last_such_application_has_gone(plant):
     good_moment(host)
 
 
+def end_container(container):
+    os.kill(int(Path(f"/proc/{container.pid}/task/{container.pid}/children").read_text()), signal.SIGKILL)
+    container.wait()
+
+
 def start_in_container(plant, before="true"):
     return plant.start("unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c",
                        f'{before} && exec "$@"', "sh", PREFIX / "bin/cotime-guest", "--name", "press",
@@ -153,9 +158,7 @@ def test_a_new_container_is_good_if_nobody_outside_can_have_had_its_clock(plant,
     container = start_in_container(plant, mount)
     wait_for(lambda: len(list(plant.folder.glob("press/last-*"))) == 2, 20, "notes of the boot")
     good_moment(host)
-    agent = int(Path(f"/proc/{container.pid}/task/{container.pid}/children").read_text())
-    os.kill(agent, signal.SIGKILL)
-    container.wait()
+    end_container(container)
     for file in folder.iterdir():
         file.unlink()
     if region == "removed":
@@ -166,6 +169,24 @@ def test_a_new_container_is_good_if_nobody_outside_can_have_had_its_clock(plant,
             plant.start("sleep", 600, stdin=file)
     start_in_container(plant, mount)
     assert wait_until_judged(host) == [cause]
+
+
+def test_an_agent_that_cannot_search_learns_from_the_daemon_that_its_last_region_is_free(plant):
+    require_root()
+    plant.start_daemon()
+    host = "press", "--regions", plant.regions
+    (memory := plant.regions / "run").mkdir()
+    (plant.folder / "run").symlink_to(memory)
+    container = start_in_container(plant)
+    wait_for(lambda: len(list(plant.folder.glob("press/last-*"))) == 2, 20, "notes of the boot")
+    end_container(container)
+    for file in memory.iterdir():
+        file.unlink()
+    with (plant.regions / "guest-press").open():
+        (plant.regions / "guest-press").unlink()
+        start_in_container(plant)
+        wait_for(lambda: list(plant.folder.glob("run/clock.old-*")), 20, "doubt")
+    good_moment(host)
 
 
 @known_bug("audit-misses-an-observer-that-read-ahead")
