@@ -40,4 +40,4 @@ Between two boots only a step to before the last look shows.
 
 **Cost.** One more small write every 4 s, and a `stat` of each log as often. The host's verdict is unknown for a second or so around each coming and going. A guest that was there while the system clock was behind is taken to have been there since that time.
 
-**Tests.** tests/events/test_all_clear.py draws the order and the details of nine faults, and asks both commands in five ways. It fails on 0.6.0. tests/events/verdict_test.cpp draws claims, and shows that a window with no line is clear just if it is good.
+**Tests.** tests/events/test_all_clear.py draws the order and the details of 13 faults, and asks both commands in six ways. It counts the tenths of a second that both clear, in three stretches with no fault within 10 s. It fails on 0.6.0. tests/events/verdict_test.cpp draws claims, and shows that a window with no line is clear just if it is good.

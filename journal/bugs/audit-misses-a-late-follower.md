@@ -38,10 +38,15 @@ The claim now also names the agent's container, by its PID namespace and the sta
 | Go by the claim's boot alone | A container shares its host's boot id and keeps its region, so each restart of one would leave it unknown for life |
 | Go by the note in the state folder too | A process guest that is shut down and launched again has just that: a new region, an empty folder and its old disk |
 
-**Cost.** A guest of plain processes that is "rebooted" by deleting only its clock's files is now unknown, until `PATH.old-*` is deleted. Remove its region too, as a shutdown does.
+## Narrowed again
 
-**Still open** if the region is lost too, or the agent's container is new while applications outside it live on. The proof above covers the first.
-`test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good`, in tests/events/test_old_handles.py, passes with the region kept, and is expected to fail with it lost.
+With the region lost too, the agent still took the first course, and a soak [met that](audit-misses-a-follower-after-a-lost-region.md). It now takes the second whenever the region or the state folder knows of this boot, unless [a witness](../who-has-a-region.md) shows that no application is left.
+In a container, that is also so if the clock is on a new file system. Root's agent searches the processes after any loss that `daemon.lock` lists under its name, and so needs no state folder.
+
+**Cost.** An agent without root, which is launched again on its old state folder after its region was deleted with no daemon running, is unknown until `PATH.old-*` is deleted. That history is the same as the loss. Delete `last-page` with the rest, or use `provision --remove`.
+
+**Still open** if the state folder is lost too, along with `daemon.lock` or under an agent without root. That is a first launch in every file, so the proof above holds.
+Root could search at every first launch, but a crowd's boot would then be unknown for minutes. `test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good`, in tests/events/test_old_handles.py, has six cases, and this one is expected to fail.
 
 **Tests.** `test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good` has five kinds of loss, each with a restart of the agent.
 The random faults no longer excuse the reading that follows, and have a second application that reads every 0.7 s.

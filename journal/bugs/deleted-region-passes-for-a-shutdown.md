@@ -20,11 +20,8 @@ It now logs `guest_missing`, which is not planned, whenever it did not see the g
 | Look through /proc for a process that still maps the file | Only root may, and the daemon is not root |
 | Keep the cause `guest_stopped`, and only clear `planned` | The line would still say that the guest was shut down |
 
-**What cannot be fixed.** A running daemon sees the region of a *paused* VM deleted, and libvirt did not launch that VM. The daemon finds a region that was SYNCED, fell silent and lost its name. A save followed by its owner's clean-up leaves the same bytes and the same folder, so no rule can tell them apart.
-It could hold the mapping until the VM resumes, but would then hold every saved VM's for good. So that is an assumption in docs/reference/promises.md. The time after the line [counts as not watched](events-clears-time-that-nobody-watched.md) in either case.
-
-That proof holds for the bytes and the folder. The kernel knows more, since a paused VM still maps the file and a saved one's QEMU has exited. A write lease would show that, as it does for [lost pages](audit-misses-a-late-follower.md).
-The daemon would need a descriptor for each region, and all its own threads would have to let go of the mapping first. That has not been tried.
-`test_a_paused_vm_with_no_record_of_its_launch_has_not_stopped`, in tests/cli/test_true_causes.py, is expected to fail.
+**A paused VM that libvirt did not launch** leaves the same bytes and the same folder as one that was saved, and we first took that for a proof. But it still maps the file, which [a lease shows](../who-has-a-region.md).
+The daemon now says nothing of a deleted region while anybody has it, and after a second logs `region_deleted`. The second allows for a command such as `status`. On an overlay, or for another user's file, the kernel gives no lease, and the line is still `guest_stopped`.
+`test_a_paused_vm_with_no_record_of_its_launch_has_not_stopped` shows it.
 
 **Tests.** `test_a_region_that_is_deleted_under_a_running_guest_is_no_shutdown` and `test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown`, in tests/cli/test_gaps_in_the_record.py, and `test_a_launched_vm_whose_region_is_deleted_has_not_stopped`, in tests/cli/test_true_causes.py.

@@ -13,4 +13,4 @@ Not counting them at all lost: a paused guest is silent too, and a host of them 
 
 **Cost.** More than 488 guests that boot or resume together are taken for 488 until they have booked.
 
-**Left.** Such regions still [take up ports](departed-guests-use-up-the-ports.md), and [slow the rounds of an own oscillator](own-oscillator-is-wrong-for-longer.md).
+**Left.** Such regions still keep their ports [until those run out](departed-guests-use-up-the-ports.md), and [slow the rounds of an own oscillator](own-oscillator-is-wrong-for-longer.md).

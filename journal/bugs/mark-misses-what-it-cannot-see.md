@@ -9,7 +9,7 @@ The guest was a container with the folder at another path; or root's, while the 
 
 **Fix.** A region is known by its header and by the folder's record, whatever its holder calls it. An agent no longer writes its own path over the daemon's in that header. A process with no main thread is read through another thread, which mends the hook's search for a region's users too.
 
-The record now keeps each loss, and whether it goes back to the boot. A search that met a process that it could not read fails, unless the record is complete and it has found everything that is missing. So does one from a container that the daemon was outside of. Process 1 is excused, since some systems hide it even from root.
+The record now keeps each loss, and whether it goes back to the boot. A search that met a process that it could not read fails, unless the record is complete and it has found everything that is missing. So does one from a container, unless that mounted the folder's memory itself. Process 1 is excused, since some systems hide it even from root.
 
 | option that lost | why |
 |---|---|
@@ -20,6 +20,8 @@ The record now keeps each loss, and whether it goes back to the boot. A search t
 
 A second tester found two holes in the first version. `provision --remove` with no daemon left a false loss in the record. And a region that `cp --backup` had pushed aside passed for one in use, since its name still began with `guest-`.
 
-After a loss, a user other than root gets 1 until the host's next boot, even if the guest has moved on. The sleep hook, the rule for new CPUs and `provision` use the same search.
+The rule for containers first asked whether the daemon was outside, and kept the answer in the record. That missed a daemon in another container, and a record that was lost. Where the daemon runs says nothing of where its guests do, so the question is gone.
+
+After a loss, whoever cannot search gets 1 until the daemon has seen the region come free, or root's `mark --all` has found no holder. If the record was lost, that lasts until the host boots. The sleep hook, the rule for new CPUs and `provision` use the same search.
 
 **Test.** tests/host/test_hidden_holders.py.

@@ -9,6 +9,6 @@
 **Fix.** After an alarm, the length is at least the counter's. A step forward is left out only if UTC shows it too. The counter alone would do for a device, but it may stand still in a suspend, and that time would become good.
 With a steady system clock, the doubt has the dropout's cause. A wrong stretch is logged once, and ends when it was logged at the latest.
 
-**Not done.** An agent that is restarted within such a dropout still logs the step. That is [open](new-timescale-shortens-a-lost-pages-dropout.md).
+An agent that was restarted within such a dropout still logged the step, until [the offset was handed on](new-timescale-shortens-a-lost-pages-dropout.md).
 
 **Tests.** `StatisticsTest.AStepOfTheReferenceIsNoPartOfItsDropout`, `WatchTest.ALeapsWrongStretchIsListedOnce` and `HostHistoryTest.AWrongStretchHadEndedWhenItWasLogged`.

@@ -6,8 +6,7 @@
 
 **Cause.** It looked only at open descriptors, and a handle keeps just a mapping. A process that it could not look into counted as having none.
 
-**Fix.** It searches mappings too. A user other than root is also refused if the region is open to a group, or if an agent reports in it.
+**Fix.** It searches mappings too. Whoever cannot see every process, root in a container included, also [asks for a lease](../who-has-a-region.md), through the daemon if one runs. With no answer it refuses.
+A first fix went by the file's group and by an agent's reports, and missed root's own idle QEMU. Both rules are gone.
 
-**Open** for such a user if the QEMU is root's own, so that it needs no group, and no agent reports in it. A lease would show another opener, but the daemon is always one. Refusing everybody but root would take the command from those who run all of cotime unprivileged. Neither was built.
-
-**Tests.** `test_a_region_that_an_application_only_maps_is_not_removed` and the three after it, in tests/host/test_lesser_users.py. The last is expected to fail.
+**Tests.** `test_a_region_that_an_application_only_maps_is_not_removed` and the three after it, in tests/host/test_lesser_users.py.

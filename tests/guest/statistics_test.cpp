@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "clock/epoch.h"
+#include "support/known_bug.h"
 
 namespace cotime::guest {
 namespace {
@@ -199,6 +200,13 @@ TEST_F(StatisticsTest, AFrozenPauseDoesNotExcuseTheDropoutBeforeIt) {
 TEST_F(StatisticsTest, AnExchangeThatMerelyCannotRefuteTheOldLineConfirmsNothing) {
   answered(model_at(3s, Status::kSynced, 1100ns));
   EXPECT_NEAR(report.unconfirmed[1], 501, 1);
+}
+
+// Its readings were outside their bound of 500 ns at first.
+TEST_F(StatisticsTest, NorDoesOneAfterAJumpThatPassesForDrift) {
+  answered(model_at(3s, Status::kSynced, 800ns));
+  ASSERT_EQ(report.dropouts, 1U);
+  known_bug("small-jump-passes-for-drift", report.unconfirmed[1] != 1);
 }
 
 TEST_F(StatisticsTest, OnlyAnExchangeThatFindsTheOldLineRightConfirmsTheTimeBeforeADropout) {

@@ -6,6 +6,7 @@ import subprocess
 import time
 
 import pytest
+from known_bug import known_bug, the_bug
 from prerequisites import require, require_root
 from rig import PREFIX, cotime, daemon_command, run, wait_for
 from test_lesser_users import DAEMON, as_user, hold
@@ -131,6 +132,18 @@ def test_a_daemon_that_cannot_search_doubts_a_loss_until_root_has_marked_all(pla
     cotime("mark", "--all", "--regions", plant.regions)
     assert mark_as_owner(plant, "--all").returncode == 0
     wait_for(lambda: not (plant.regions / "without-region").exists(), 20, "end of the doubt")
+
+
+@known_bug("host-is-good-beside-a-vm-with-no-region")
+def test_it_doubts_one_that_took_the_record_along(plant, press):
+    plant.kill(plant.daemon)
+    for name in "guest-press", "daemon.lock", "timescale":
+        (plant.regions / name).unlink()
+    _, *flags = daemon_command(plant.regions, plant.regions)
+    plant.start(shutil.copy(PREFIX / "bin/cotime-host", plant.folder), *flags, **as_user(DAEMON))
+    wait_for((plant.regions / "host/events/roll").exists, 20, "roll")
+    with the_bug():
+        assert (plant.regions / "without-region").exists()
 
 
 def test_a_restarted_container_with_shared_memory_of_its_own_has_lost_nothing(plant):
