@@ -8,7 +8,7 @@
 
 **Fix.** The daemon lists such guests in the file `without-region`, which exists only while there are any. The tool reads it while a daemon runs, and gives each a row and a broken link.
 
-A daemon that starts later cannot hear such a guest, and keeping the name would call a VM broken that has been shut down since. So if `daemon.lock` may have lost a region, the tool searches for its holders, as `mark` does. It finds those of the processes that its user can read.
+A daemon that starts later cannot hear such a guest, and keeping the name would call a VM broken that has been shut down since. So if `daemon.lock` lists a lost region, the tool searches for its holders, as `mark` does. It finds those of the processes that its user can read.
 `test_the_next_daemon_knows_of_a_guest_without_its_region` shows that.
 
 **Where else.** The metrics and the log already had these guests.

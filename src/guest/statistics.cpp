@@ -117,8 +117,8 @@ bool Statistics::outlasts_any_marker(RawTime now) const {
 // A counter that has run past the margin was not yet frozen then, so readers met its end before the marker.
 bool Statistics::had_left_before(const records::Dated& marked, RawTime now) const {
   if (marked.timescale == 0 || !clock::names_timescale(published_.epoch, marked.timescale)) return false;
-  return synced_at(published_, published_.slew.anchor) && !synced_at(published_, now) &&
-         marked.time > clock::synced_until(published_);
+  return now > published_.slew.anchor && synced_at(published_, published_.slew.anchor) &&
+         !synced_at(published_, now) && marked.time > clock::synced_until(published_);
 }
 
 void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, Cause cause,

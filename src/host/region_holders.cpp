@@ -80,8 +80,10 @@ void RegionHolders::follow(regions::AllowList& record) {
     files_.erase(member.serial);
     if (!held.has_value()) continue;
     record.end_loss(*member.mapping);
-    const bool has_another = lost_.empty() ? had_stragglers(member) && regions::has_lost_a_region(member.mapping->path().parent_path())
-        : std::ranges::any_of(lost_, [&](const Lost& other) { return other.member.name == member.name; });
+    const bool has_another =
+        lost_.empty()
+            ? had_stragglers(member) && regions::has_lost_a_region(member.mapping->path().parent_path())
+            : std::ranges::any_of(lost_, [&](const Lost& other) { return other.member.name == member.name; });
     if (!has_another) record.clear_guest(*member.mapping);
   }
 }

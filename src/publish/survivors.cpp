@@ -48,7 +48,8 @@ struct Search {
   [[nodiscard]] bool is_suspect(pid_t process) const {
     std::ifstream maps{platform::proc_folder(process) / "maps"};
     if (!maps) return platform::is_closed_to_us(process);
-    if (maps.peek() == EOF) maps = std::ifstream{platform::proc_folder(platform::live_thread_of(process)) / "maps"};
+    if (maps.peek() == EOF)
+      maps = std::ifstream{platform::proc_folder(platform::live_thread_of(process)) / "maps"};
     for (std::string line; std::getline(maps, line);) {
       if (line.ends_with(page.native() + " (deleted)")) return true;
       std::string range;
@@ -131,7 +132,8 @@ void Survivors::keep_note() {
 }
 
 bool Survivors::are_gone() {
-  if (asks_record_ && regions::ListedFiles{sources_.region.parent_path()}.has_lost_none_of(sources_.region)) return true;
+  if (asks_record_ && regions::ListedFiles{sources_.region.parent_path()}.has_lost_none_of(sources_.region))
+    return true;
   if (!can_search_) return false;
   if (platform::is_ready(search_)) {
     suspect_ = search_.get();

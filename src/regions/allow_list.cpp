@@ -34,7 +34,8 @@ constexpr std::uint64_t kComplete = entry_of_lost(0);
 // Remarks, each under a tag. A *loser* is a guest whose applications may still have an earlier region.
 constexpr std::uint64_t kTag = std::uint64_t{0xFFFFFF} << 40;
 constexpr std::uint64_t kLoser = std::uint64_t{0xFFFFFE} << 40;
-constexpr std::uint64_t kFreed = std::uint64_t{0xFFFFFD} << 40;  // It is none, even if the record is not complete.
+constexpr std::uint64_t kFreed = std::uint64_t{0xFFFFFD}
+                                 << 40;  // It is none, even if the record is not complete.
 constexpr std::uint64_t kNoVms = std::uint64_t{0xFFFFFC} << 40;  // An inode that is no VM's region.
 constexpr std::uint64_t remark(std::uint64_t tag, std::uint64_t on) { return tag | (on & ~kTag); }
 constexpr std::uint64_t entry_of_loser(std::uint64_t name) { return remark(kLoser, name); }
@@ -91,7 +92,8 @@ bool AllowList::create(const std::filesystem::path& path) {
   const auto make = [&] {
     ino_t draft = 0;
     const bool created = create_region<Region>(path, [&](ino_t inode) {
-      add(draft = inode); add(remark(kNoVms, inode));
+      add(draft = inode);
+      add(remark(kNoVms, inode));
       pass_on_consent(path);  // An agent that makes its own region knows which consents it has had.
     });
     if (!created && draft != 0) {  // Another process was quicker.
@@ -192,9 +194,7 @@ ListedFiles::ListedFiles(const std::filesystem::path& folder) {
   complete_ = entries_.erase(kComplete) > 0;
 }
 
-bool ListedFiles::empty() const {
-  return std::ranges::all_of(entries_, is_remark);
-}
+bool ListedFiles::empty() const { return std::ranges::all_of(entries_, is_remark); }
 
 bool ListedFiles::has_lost_one_of(const std::filesystem::path& region) const {
   return entries_.contains(entry_of_loser(name_of(region)));
@@ -217,7 +217,8 @@ bool ListedFiles::has(ino_t inode) const {
 }
 
 void ListedFiles::tick_off(std::string_view name, ino_t inode) {
-  for (const std::uint64_t entry : {transport::identity_of(name), inode, entry_of_lost(inode), remark(kNoVms, inode)})
+  for (const std::uint64_t entry :
+       {transport::identity_of(name), inode, entry_of_lost(inode), remark(kNoVms, inode)})
     entries_.erase(entry);
 }
 

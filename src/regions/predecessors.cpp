@@ -300,7 +300,10 @@ Strays find_strays(const fs::path& folder, Record record) {
   const Sought all{.folder = folder};
   const Reach leave_alone = [](const std::string& /*guest*/, const Descriptor& /*file*/) {};
   Search search(all, leave_alone);
-  if (search.hidden() == Predecessors::Hidden::kNothing) return {};
+  // A record may be incomplete for a whole boot, which is worth one search, but not one at every `status`.
+  const auto least =
+      record == Record::kMend ? Predecessors::Hidden::kUnknown : Predecessors::Hidden::kLostRegion;
+  if (search.hidden() < least) return {};
   Strays strays;
   for (const Predecessor& earlier : search.run(record).found) {
     if (!earlier.holders.empty()) strays.guests.insert(earlier.guest);

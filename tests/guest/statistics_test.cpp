@@ -197,6 +197,15 @@ TEST_F(StatisticsTest, AFrozenPauseDoesNotExcuseTheDropoutBeforeIt) {
   expect_only(Cause::kAgentHeldUp);
 }
 
+TEST_F(StatisticsTest, ButACounterThatWasSetBackShowsNoEarlierDropout) {
+  ClockModel ageing = on_timescale(1, model_at(100ms));
+  ageing.bound.curve = 1000;
+  answered(ageing);
+  unanswered(on_timescale(1, model_at(-1000h, Status::kHoldover, 1000h + 7s)),
+             {.disruption = Disruption::kMarker, .marked = {1, HostTime{7s}}});
+  expect_only(Cause::kMarker);
+}
+
 TEST_F(StatisticsTest, AnExchangeThatMerelyCannotRefuteTheOldLineConfirmsNothing) {
   answered(model_at(3s, Status::kSynced, 1100ns));
   EXPECT_NEAR(report.unconfirmed[1], 501, 1);
