@@ -40,6 +40,7 @@ That is still over 1 µs at 20 ppm, and 24 guests would take most of a core. It 
 
 **40 Hz was adopted,** since a narrower error outranks the CPU. On the whole chain, the case that found this gave 0.8 µs at 20 ppm and 87 µs at 500 ppm, for about 0.2 s at each end.
 In an emulated VM the steady error stayed under 140 ns in three runs. A configuration with the old `poll` still works, and lags as before. The test now slews by 100 ppm.
+In one run by a tester, the agent took 1.8% of a core in place of 0.8%, and chronyd gave up the source during a stop of 0.4 s.
 
 **A limit.** It is among the assumptions in docs/reference/promises.md. A program that needs a bound uses libcotime's UTC, whose bound covers a change of rate.
 
