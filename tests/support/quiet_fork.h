@@ -1,6 +1,7 @@
 // A fork for tests whose process has other threads.
 #pragma once
 
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,6 +21,12 @@ inline bool other_threads_sleep() {
     if (thread.filename() == std::to_string(::gettid()) ||
         !std::getline(std::ifstream(thread / "stat"), line))
       return true;
+#ifdef __SANITIZE_THREAD__  // Its child may start no thread if another lives, so work that only rests must
+                            // end.
+    std::string call;
+    std::ifstream(thread / "syscall") >> call;
+    if (call == "running" || call == std::to_string(SYS_clock_nanosleep)) return false;
+#endif
     return line.at(line.rfind(')') + 2) == 'S';
   });
 }
