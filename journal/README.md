@@ -133,6 +133,11 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [A test run that fits on two cores](build-time.md)
 - [The check before release 0.6.0](release-check.md)
 - [A second reading of the proofs and attempts](proofs-second-reading.md)
+- [Who still has a region](who-has-a-region.md): the daemon's lease, and the search of processes
+- [Leads on programs and time sources](leads-on-programs-and-sources.md)
+- [Entering SYNCED in time](entering-in-time.md): the 3 s come before the wish that SYNCED last, and what that costs in dropouts
+- [The leads from testing the roll-out](leads-of-the-roll-out.md)
+- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
 
 ## Figures
 
