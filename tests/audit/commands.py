@@ -116,6 +116,8 @@ def judge_good(guest, at, until, said):
     guest.checked["audit_good"] += 1
     for thread, gaps in guest.gaps_by.items():
         for gap in (gap for gap in gaps if gap.touches(at, until)):
+            if guest.last_called.get(gap.until, gap.until) < at:  # It only returned within the stretch.
+                continue
             # A short stretch may fit between two readings.
             read = any(min(s.until, until) - max(s.at, at) > UNSEEN for s in guest.seen_by.get(thread, []))
             if gap.at < at and until < gap.until and not read:

@@ -3,7 +3,7 @@
 //
 //   checked PROMISE COUNT
 //   breach PROMISE FROM UNTIL COUNT WORST_NS
-//   gap LAST_SYNCED FIRST LAST NEXT_SYNCED    readings that were not SYNCED; 0 for "none"
+//   gap LAST_SYNCED FIRST LAST NEXT_SYNCED LAST_CALLED    readings that were not SYNCED; 0 for "none"
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
 //   epoch ID LAST_BEFORE FIRST_AFTER
@@ -319,6 +319,7 @@ class Inspector {
   void note_gap(const Reading& reading) {
     if (!reading.synced()) {
       if (gap_first_ == 0) gap_first_ = reading.after;
+      gap_called_ = reading.before;
       return;
     }
     if (gap_first_ != 0) end_gap(reading.after);
@@ -362,7 +363,7 @@ class Inspector {
 
   void print_gap(Ns next_synced) const {
     std::cout << "gap " << last_synced_ << ' ' << gap_first_ << ' ' << std::max(gap_first_, last_.before)
-              << ' ' << next_synced << '\n';
+              << ' ' << next_synced << ' ' << gap_called_ << '\n';
   }
 
   Tally order_{"never_backwards"}, synced_{"synced_within_1us"}, holdover_{"holdover_honest"};
@@ -387,7 +388,7 @@ class Inspector {
   std::int64_t bounded_ = 0, since_bounded_ = 0, synced_translations_ = 0;
   std::pair<Stride, Stride> strides_;
   Ns largest_leap_ = 0, side_ = 0, arrived_ = 0;
-  Ns seen_from_ = 0, last_synced_ = 0, gap_first_ = 0, certain_ = 0;
+  Ns seen_from_ = 0, last_synced_ = 0, gap_first_ = 0, gap_called_ = 0, certain_ = 0;
   std::vector<std::int64_t> errors_ = std::vector<std::int64_t>(1200);
 };
 

@@ -149,3 +149,12 @@ def test_only_an_outage_that_was_cut_short_may_be_unconfirmed(judge, events, cau
 def test_only_a_daemon_that_does_not_run_may_leave_its_supervisor_waiting(judge, events, caught):
     signs = [tenth / 10 for tenth in range(600) if not 100 <= tenth <= 110]
     assert ("signs_of_life" in judge(events, signs_of_life=signs)) == caught
+
+
+@pytest.mark.parametrize("good_from, caught", [(19.999, True), (20.001, False)])
+def test_a_reading_spoils_a_good_stretch_only_if_it_began_within_it(judge, good_from, caught):
+    held_up = reading(20, status=HOLDOVER) | {"width": 2_000_000}
+    stretch = {"since_utc_ns": good_from * 1e9, "until_utc_ns": 21e9, "verdict": "good", "cause": None}
+    answer = json.dumps({"code": 0, "verdict": "good", "guests": [{"stretches": [stretch]}]})
+    records = {"first": [reading(19.9), held_up, reading(20.1)]}
+    assert ("audit_good" in judge([], records, {"audit-host.json": answer}, **PACKAGED)) == caught

@@ -41,6 +41,7 @@ class Hearing:
         self.gaps, self.disrupted, self.crossings, self.bounded = [], [], [], []
         self.known = Counter()  # Breaches that are open bugs, by their names in journal/bugs.
         self.not_judged = Counter()
+        self.last_called = {}  # By the end of a gap, when its last reading was asked for.
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
         self.gaps_by = defaultdict(list)  # By thread, with none left out.
         self.out_of_phase, self.signals, self.lockings = [], [], []  # Of the loop under `cotime run`.
@@ -109,6 +110,7 @@ class Hearing:
             self.take_breach(words[0], self.time(words[1]), self.time(words[2]), *map(int, words[3:]))
         elif fact == "gap":
             self.take_gap(*map(self.time, words[:3]), words[0] != "0")
+            self.last_called[self.time(words[2])] = self.time(words[4])
         elif fact == "seen":
             self.seen_by[self.reader].append(Span(*map(self.time, words)))
         elif fact == "disrupted" and not self.is_parted_observer(self.time(words[1])):

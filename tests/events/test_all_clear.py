@@ -28,6 +28,7 @@ MARGIN_S = 1
 WIDENING = SECOND * 3 // 10
 CALM_AFTER = 10 * SECOND
 DAY = 86400 * SECOND
+ASKING = random.Random(0)  # Timing decides how often it draws, so the faults have another.
 
 
 class Shop:
@@ -258,7 +259,7 @@ def check_guest(shop, name, since, until, places, unnamed=()):
                 start = max(one, spoiled_until.get(one, one)) + WIDENING
                 assert not taken_in(readings, start, other - WIDENING), (name, place, first, last)
     for _, together in groupby(spoiled, lambda reading: reading.before // (SECOND // 2)):
-        reading = shop.draw.choice(list(together))
+        reading = ASKING.choice(list(together))
         for place in *unnamed, *places:
             assert not any(shop.all_clears(name, *reading[:2], place)), (name, place, reading)
     return len(spoiled)
