@@ -37,7 +37,7 @@ struct View {
   records::Dated marked_before;
   std::uint64_t dated_marker = 0;
   std::uint64_t marks = 0;  // How many markers have been completed.
-  Cover trail;
+  Cover trail;              // The highest, if a marker lacks a date.
 };
 
 // A model, and what goes with it for as long as it is in force.
@@ -84,6 +84,9 @@ struct Verdict {
   bool held = false;                          // The reading is `stand`, until the agent restarts the clock.
   HostTime stand{};                           // Where the clock stands, if it is held now.
 };
+
+// True if a marker has come since the terms, and has no date on their timescale.
+[[nodiscard]] bool lacks_a_date(const Terms& terms, const View& view);
 
 // `ceiling` must have been loaded before the view's counter. A member then raises it to cover_for().
 [[nodiscard]] Verdict judge(const Terms& terms, Cover ceiling, const View& view);

@@ -46,15 +46,15 @@ int attach_loan(Files& files, const char* ceiling, const LentFiles& lent) {
 }
 
 // A seccomp filter may kill for the calls that it takes.
-void attach_trail(Files& files, const Files* earlier) {
-  const TrailName name = files.page.trail.read().value_or(TrailName{});
-  Trail*& trail = files.notes.shared.trail;
-  trail = earlier != nullptr ? earlier->notes.shared.trail : nullptr;
-  if (trail == nullptr || trail->key != name.key) {
-    if (SocketPermit::has_no_filter()) files.notes.trail = Trail::attach(name);
-    trail = files.notes.trail.get();
+void attach_trails(Files& files, const Files* earlier) {
+  const Roster::Name name = files.page.trails.read().value_or(Roster::Name{});
+  Shared& shared = files.notes.shared;
+  shared.trails = earlier != nullptr ? earlier->notes.shared.trails : nullptr;
+  if (shared.trails == nullptr || shared.trails->name().key != name.key) {
+    if (SocketPermit::has_no_filter()) files.notes.trails = Trails(name, Access::kRead);
+    shared.trails = &files.notes.trails;
   }
-  if (!files.notes.shared.member && files.notes.shared.status != nullptr) files.handle.leave_trail_in(trail);
+  if (!shared.member && shared.status != nullptr) files.handle.leave_trail_in(shared.trails->own());
 }
 
 // It writes nothing.
@@ -118,7 +118,7 @@ Tracker::Tracker(const std::filesystem::path& page)
     failure = open(nullptr, kRetry, first);
   }
   if (failure == 0 || failure == EBUSY || failure == ENODEV) {
-    attach_trail(*first, nullptr);
+    attach_trails(*first, nullptr);
     Look seen;
     look_as_observer(*first, seen);
     first->handle.begin(seen);
@@ -263,7 +263,7 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
   look_as_observer(*next, first);
   // A handle that has had a time does not go back to having none.
   if (first.ended || (!first.terms.is_set() && from.handle.has_had_a_time())) return false;
-  attach_trail(*next, &from);
+  attach_trails(*next, &from);
   next->handle.take_over(from.handle, first.terms);
   if (had_consent(from, next->page, first.terms)) next->handle.release_if_far_ahead(first);
   // A ceiling that was cut short has kept nothing that it was told.

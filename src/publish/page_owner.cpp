@@ -191,9 +191,7 @@ PageOwner::Found PageOwner::find() {
   Files& files = *found.files;
   const PageHeader& header = files.notes.header;
   header_.tick_scale = header.tick_scale;
-  trail_name_ = files.page.trail.read().value_or(TrailName{});
-  trail_ = Trail::attach(trail_name_);
-  give_trail(files);
+  give_trails(files);
   const fs::path ceiling = folder.plain_file(next_to(path_, kCeilingSuffix));
   found.has_ceiling = facts_of(ceiling).st_size == sizeof(CeilingFile) &&
                       files.attach_ceiling(ceiling.c_str(), Access::kWrite) == 0;
@@ -268,10 +266,14 @@ bool PageOwner::had_applications(const Files& files) const {
          (files.claim().boot == boot_ && (sources_.in_vm || files.claim().container == container_));
 }
 
-void PageOwner::give_trail(Files& files) {
-  if (!trail_) trail_ = Trail::make(trail_name_);
-  files.page.trail.write(trail_name_);
-  files.notes.shared.trail = trail_.get();
+// Those that the first page names, if they still exist. They then stay, since other threads use them.
+void PageOwner::give_trails(Files& files) {
+  if (!trails_) {
+    trails_.emplace(files.page.trails.read().value_or(Roster::Name{}), Access::kWrite);
+    if (trails_->name().key == 0) trails_ = Trails::make();
+  }
+  files.page.trails.write(trails_->name());
+  files.notes.shared.trails = &*trails_;
 }
 
 void PageOwner::open_markers() {
@@ -325,7 +327,7 @@ MappedFiles PageOwner::draft() {
   check(Files::map(folder.plain_file(page).c_str(), Access::kWrite, nullptr, files), page);
   check(files->attach_ceiling(folder.plain_file(ceiling).c_str(), Access::kWrite), ceiling);
   files->ceiling_file.boot = header_.boot;
-  give_trail(*files);
+  give_trails(*files);
   files->page.has_tails = has_tails ? 1 : 0;
   check(attach_markers(*files), sources_.region);
   return files;
@@ -410,8 +412,9 @@ bool PageOwner::mend() {
 void PageOwner::lend() try {
   lender_.reset();
   const bool exposed = HeldFolder{path_.parent_path()}.exposed();
-  lender_ = std::make_unique<Lender>(
-      lent_, sources_.members, exposed ? fs::path{path_} += kLenderSuffix : beside(path_, kLenderSuffix));
+  lender_ =
+      std::make_unique<Lender>(lent_, sources_.members, trails_.value(),
+                               exposed ? fs::path{path_} += kLenderSuffix : beside(path_, kLenderSuffix));
   note_shortfall(Shortfall::kReadersSocket, 0);
 } catch (const std::system_error& error) {
   note_shortfall(Shortfall::kReadersSocket, error.code().value());

@@ -91,7 +91,7 @@ class PageOwner {
   [[nodiscard]] const Sources& sources() const { return sources_; }
 
  private:
-  void give_trail(Files& files);
+  void give_trails(Files& files);
   void open_markers();
   [[nodiscard]] int attach_markers(Files& files) const;
   void open_ceiling(const std::filesystem::path& path);
@@ -109,8 +109,7 @@ class PageOwner {
   struct stat named_{};  // The last page of this agent's that had the path.
   bool has_asked_disk_ = false;
   bool took_over_ = false;
-  TrailName trail_name_;
-  Trail::Attached trail_;
+  std::optional<Trails> trails_;
   LentFiles lent_;    // Of the files that have the path.
   LentFiles opened_;  // Of the last draft.
   std::unique_ptr<Lender> lender_;

@@ -227,7 +227,8 @@ bool Publisher::mend(const std::filesystem::path& region) {
 }
 
 void Publisher::succeed(MappedFiles next, const Remains& remains, bool region_kept) {
-  const auto new_region = region_kept ? std::nullopt : std::optional{view_of(next->notes.shared, {{0}})};
+  auto new_region = region_kept ? std::nullopt : std::optional{view_of(next->notes.shared, {{0}})};
+  if (new_region) add_trail(next->notes.shared, remains.entry.terms, *new_region);
   const std::uint64_t epoch = drawn_epoch(epoch_of(remains.entry), random_word());
   const auto [first, found] = succeeded(remains, epoch, new_region);
   if (unreported_ == Disruption::kNone) unreported_ = found;
