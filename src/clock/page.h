@@ -19,6 +19,8 @@
 namespace cotime::clock {
 
 constexpr const char* kCeilingSuffix = ".ceiling";
+// While a mount covers the page or the ceiling, both also have the names of a clock at this suffix.
+constexpr const char* kCoveredSuffix = ".covered";
 
 // The file beside the page whose name ends in `suffix`.
 [[nodiscard]] std::filesystem::path beside(const std::filesystem::path& page, const char* suffix);

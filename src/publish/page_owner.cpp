@@ -69,12 +69,18 @@ fs::path own_file(HeldFolder& folder, const fs::path& file) {
   return platform::is_a_strangers(folder.entry(file)) ? fs::path{} : folder.plain_file(file);
 }
 
-// No rename can put a file in the place of a folder or a mount.
-void require_replaceable(const fs::path& path) {
+struct statx entry_at(const fs::path& path) {
   struct statx facts{};
   ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &facts);
-  const bool mounted = (facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-  if (mounted || S_ISDIR(facts.stx_mode))
+  return facts;
+}
+
+bool is_mount(const fs::path& path) { return (entry_at(path).stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0; }
+
+// No rename can put a file in the place of a folder or a mount.
+void require_replaceable(const fs::path& path) {
+  const bool mounted = is_mount(path);
+  if (mounted || S_ISDIR(entry_at(path).stx_mode))
     throw std::system_error(mounted ? EBUSY : EISDIR, std::generic_category(),
                             "cannot replace " + path.string());
 }
@@ -206,7 +212,7 @@ PageOwner::Found PageOwner::find() {
 void PageOwner::resume(Files& files) {
   files.ceiling_file.boot = header_.boot;
   open_ceiling(HeldFolder{path_.parent_path()}.plain_file(next_to(path_, kCeilingSuffix)));
-  named_ = files.notes.page_file;
+  note_named(files);
   take_descriptors();
   lend();
 }
@@ -347,7 +353,27 @@ void PageOwner::install(const Files& files) {
   for (const char* const suffix : kEarlierCopySuffixes)
     ::unlink(folder.entry(next_to(path_, suffix)).c_str());
   fs::rename(folder.entry(fs::path{path_} += kDraftSuffix), folder.entry(path_));
+  note_named(files);
+}
+
+void PageOwner::note_named(const Files& files) {
   named_ = files.notes.page_file;
+  page_ = Descriptor{::open(path_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)};
+}
+
+// Files under a mount stay in force, so new handles need another way to them.
+void PageOwner::name_covered_files() {
+  const bool covered = is_mount(path_) || is_mount(next_to(path_, kCeilingSuffix));
+  if (!std::exchange(may_be_covered_, covered) && !covered) return;
+  // In a lesser user's folder, root would no longer trust a file that has two names.
+  if (HeldFolder{path_.parent_path()}.exposed()) return;
+  const auto keep = [&](const Descriptor& file, const std::string& name) {
+    if (!covered) return ::unlink(name.c_str());
+    return ::linkat(AT_FDCWD, platform::path_of(file).c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW);
+  };
+  const std::string second = path_.string() + kCoveredSuffix;
+  keep(lent_[kCeiling], second + kCeilingSuffix);
+  keep(page_, second);
 }
 
 bool PageOwner::installed(const Files& files) const { return is_same_file(named_, files.notes.page_file); }
@@ -405,6 +431,7 @@ bool PageOwner::mend() {
   if (unlocked) lock_ = lock_page(path_);
   const bool unreachable = lender_ && lender_->lost();
   if (named_.st_ino != 0 && (unreachable || !lender_)) lend();
+  name_covered_files();
   return unlocked || unreachable;
 }
 

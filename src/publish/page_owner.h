@@ -96,6 +96,8 @@ class PageOwner {
   [[nodiscard]] int attach_markers(Files& files) const;
   void open_ceiling(const std::filesystem::path& path);
   void check_place() const;
+  void note_named(const Files& files);
+  void name_covered_files();
   void take_descriptors();
   void lend();
 
@@ -105,8 +107,10 @@ class PageOwner {
   PageHeader header_;
   std::uint64_t boot_;  // Names this boot of this guest.
   std::uint64_t container_;
-  DiskNote boots_;       // Those in which the clock was set.
-  struct stat named_{};  // The last page of this agent's that had the path.
+  DiskNote boots_;             // Those in which the clock was set.
+  struct stat named_{};        // The last page of this agent's that had the path.
+  platform::Descriptor page_;  // It leads to that page, but does not count as an opener.
+  bool may_be_covered_ = true;
   bool has_asked_disk_ = false;
   bool took_over_ = false;
   std::optional<Trails> trails_;

@@ -130,6 +130,32 @@ TEST_F(Identity, FilesThatCannotBeReplacedAreNotEnded) {
 }
 
 TEST_F(Identity, ANewHandleOpensUnderSuchAMountToo) {
+  rig.writer.reset();
+  for (const char* const suffix : {"", kCeilingSuffix}) {
+    const int failure = in_child([&]() -> int {
+      if (!get_own_mounts()) return kCannotIsolate;
+      rig.start_agent();
+      const fs::path file = beside(rig.page, suffix);
+      if (::mount(rig.folder.write("empty", "").c_str(), file.c_str(), nullptr, MS_BIND, nullptr) != 0)
+        return kCannotIsolate;
+      EXPECT_THROW(rig.mend(), std::system_error);
+      rig.writer.reset();
+      if (const int result = open_result(rig.page)) return -result;
+      EXPECT_EQ(now(rig.open()).status, COTIME_SYNCED);
+      EXPECT_EQ(now(rig.open()).epoch, now(clock).epoch);
+      ::umount2(file.c_str(), MNT_DETACH);
+      rig.start_agent();
+      EXPECT_FALSE(rig.mend());
+      EXPECT_EQ(fs::hard_link_count(rig.page) + fs::hard_link_count(beside(rig.page, kCeilingSuffix)), 2);
+      return HasFailure() ? 1 : 0;
+    });
+    if (failure == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+    EXPECT_EQ(failure, 0) << suffix;
+  }
+}
+
+TEST_F(Identity, AlsoIfNoAgentHasSeenThatMount) {
+  rig.writer.reset();
   const fs::path empty = rig.folder.write("empty", "");
   const int failure = in_child([&] {
     const bool mounted =
