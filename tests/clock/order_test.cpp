@@ -511,6 +511,23 @@ TEST_F(Order, NorIsItBelowTheOthersWhileItCannotFollow) {
   known_bug("stranded-handle-stands", stranded.time_ns >= followed.time_ns);
 }
 
+// To that handle, the leap is the same as ten seconds in which the agent is down.
+TEST_F(Order, NorDoesItTakeALeapWhoseMarkerItCannotSee) {
+  rig.replace_region();
+  rig.mend();
+  fs::rename(rig.page, rig.folder / "unnamed");
+  rig.mark();
+  rig.jump(10s);
+  EXPECT_LE(now(clock).time_ns, ns(rig.truth() + 67us));
+  fs::rename(rig.folder / "unnamed", rig.page);
+  for (int round = 0; round < 2; ++round, rig.advance(30ms)) {
+    static_cast<void>(rig.writer->check());
+    rig.resync();
+    now(clock);
+  }
+  expect_synced();
+}
+
 TEST_F(Order, NorHasItClimbedAboveTheNewClockMeanwhile) {
   rig.mark();
   hand_over();
