@@ -28,13 +28,14 @@ ReferenceRate::Measured rate_between(const ReferenceRate::Sighting& from, const 
 
 }  // namespace
 
-void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool troubled) {
+void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool troubled, double lasting_ppm) {
   const Nanos now = sighting.after;
   present_ = rate_between(base_, sighting);
   const double apart = std::abs(present_.ppm - usual_.ppm);
   const double doubt = present_.doubt_ppm + usual_.doubt_ppm;
   const bool departs = apart - doubt > 2 * declared_ppm;
   const Nanos kept = left_ - usual_since_;
+  const double slew = std::abs(present_.ppm - lasting_ppm);
   if (troubled) {
     base_ = next_base_ = sighting;
     present_since_ = now;
@@ -42,15 +43,19 @@ void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool tro
     const bool had_settled = kept >= kLastingRate && std::abs(usual_.ppm) > 2 * declared_ppm + doubt;
     const double least_slew = std::max(std::abs(usual_.ppm), had_settled ? 0 : kMostCorrectionPpm);
     departure_ppm_ = departs && std::abs(present_.ppm) > least_slew ? apart + doubt : 0;
+    slew_ppm_ = departs && slew - present_.doubt_ppm > 2 * declared_ppm ? slew + present_.doubt_ppm : 0;
     return;
   }
   if (rate_between(next_base_, sighting).doubt_ppm < kWellMeasuredPpm)
     base_ = std::exchange(next_base_, sighting);
-  if (departure_ppm_ != 0 && now - present_since_ < std::max(kept, kLastingRate)) return;
+  if (slew + present_.doubt_ppm <= 2 * declared_ppm)
+    slew_ppm_ = 0;  // The answer was from before a correction.
+  if (apart + doubt <= 2 * declared_ppm) departure_ppm_ = slew_ppm_ = 0;  // It ended with no trouble.
+  if (departure_ppm_ + slew_ppm_ != 0 && now - present_since_ < std::max(kept, kLastingRate)) return;
   // With no trouble since the usual rate was served, a departure is one that the watch has yet to report.
   if (departs && present_since_ < left_) return;
   if (departs) usual_since_ = present_since_;
-  departure_ppm_ = 0;
+  departure_ppm_ = slew_ppm_ = 0;
   usual_ = present_;
   left_ = now;
 }
