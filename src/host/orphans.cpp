@@ -71,14 +71,15 @@ bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
     strays_ = search_.get();
     next_search_ = now + kLookAtLaunches;
   }
-  if (!search_.valid() && now >= next_search_ && (strays_.may_be_more || !strays_.guests.empty()))
+  if (!search_.valid() && now >= next_search_ &&
+      (strays_.may_be_more || doubts_the_record_ || !strays_.guests.empty()))
     search_ = start_search(regions_);
   return is_over;
 }
 
 bool Orphans::may_have_more() const {
   const std::scoped_lock lock(mutex_);
-  return strays_.may_be_more;
+  return strays_.may_be_more || doubts_the_record_;
 }
 
 void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refused,
@@ -100,6 +101,7 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
       refused.empty() && !has_searched)
     return;
   next_look_ = now + kLookAtLaunches;
+  doubts_the_record_ = doubts_the_record_ && regions::may_have_lost_a_vm(regions_);
 
   std::set<std::string> unended = vm::launched_without_region(regions_);
   unended.insert(strays_.guests.begin(), strays_.guests.end());

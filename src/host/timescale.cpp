@@ -157,8 +157,11 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   auto earlier = read_from(options.regions, steering_of_witness(reference));
   const bool recent = earlier.has_value();
   if (!earlier) earlier = read_from_disk(options.state, steering_of_witness(reference));
-  if (!earlier || earlier->boot != record_.boot || (!recent && is_in_a_new_place(options)))
+  if (!earlier || earlier->boot != record_.boot || (!recent && is_in_a_new_place(options))) {
     regions::AllowList(options.regions).note_complete();
+  } else {
+    regions::AllowList(options.regions).note_earlier_daemon();
+  }
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
   Reference::News& news = reference.news();

@@ -39,13 +39,17 @@ std::optional<bool> ask_daemon(const fs::path& inquiry, Steady::time_point end) 
 
 }  // namespace
 
-std::optional<bool> is_in_use(const fs::path& folder, const std::string& guest, Nanos patience) {
+std::optional<bool> is_in_use(const fs::path& folder, const std::string& guest, Nanos patience,
+                              Nanos for_first_answer) {
   std::optional<bool> last;
   const Steady::time_point end = Steady::now() + patience;
   // Guests that start together all ask through one folder, and one thread of the daemon's.
   for (Nanos pause = kPause;; pause *= 2) {
     auto answer = platform::has_other_openers(open_entry(guest_path(folder, guest), Access::kRead));
-    if (answer == true && daemon_of(folder)) answer = ask_daemon(inquiry_path(folder, guest), end);
+    if (answer == true && daemon_of(folder)) {
+      answer = ask_daemon(inquiry_path(folder, guest),
+                          last.has_value() ? end : std::max(end, Steady::now() + for_first_answer));
+    }
     if (answer != true) return answer.has_value() ? answer : last;
     last = true;
     const Nanos left = end - Steady::now();

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "platform/lease.h"
 #include "platform/process_search.h"
 #include "records/claim.h"
 #include "regions/allow_list.h"
@@ -89,12 +90,17 @@ class Search {
       result.unsearched.push_back("the processes of user " + std::to_string(unseen.first));
     if (unread && !as_launched) result.hidden = hidden();
     saw_everything_ = !unread && result.unsearched.empty();
-    if (saw_everything_ && record == Record::kMend) missing_from(listed_).strike_off(folder_, found_.empty());
+    const bool is_any_held =
+        std::ranges::any_of(found_, [](const auto& one) { return !one.holders.empty(); });
+    if (saw_everything_ && record == Record::kMend) missing_from(listed_).strike_off(folder_, !is_any_held);
     result.found = std::move(found_);
     return result;
   }
 
   [[nodiscard]] bool lacks_a_vm() const { return listed_.complete() && missing_from(listed_).has_a_vm(); }
+  [[nodiscard]] bool may_lack_a_vm() const {
+    return listed_.follows_a_lost_record() || missing_from(listed_).has_a_vm();
+  }
   [[nodiscard]] bool saw_everything() const { return saw_everything_; }
 
   [[nodiscard]] Predecessors::Hidden hidden() const {
@@ -298,8 +304,11 @@ Predecessors reach_predecessors(const Sought& sought, const Reach& reach) {
 
 Strays find_strays(const fs::path& folder, Record record) {
   const Sought all{.folder = folder};
-  const Reach leave_alone = [](const std::string& /*guest*/, const Descriptor& /*file*/) {};
-  Search search(all, leave_alone);
+  std::vector<Descriptor> places;
+  const Reach note_place = [&](const std::string& /*guest*/, const Descriptor& file) {
+    if (record == Record::kMend) places.push_back(Descriptor::open(platform::path_of(file), O_PATH));
+  };
+  Search search(all, note_place);
   // A record may be incomplete for a whole boot, which is worth one search, but not one at every `status`.
   const auto least =
       record == Record::kMend ? Predecessors::Hidden::kUnknown : Predecessors::Hidden::kLostRegion;
@@ -308,15 +317,26 @@ Strays find_strays(const fs::path& folder, Record record) {
   for (const Predecessor& earlier : search.run(record).found) {
     if (!earlier.holders.empty()) strays.guests.insert(earlier.guest);
   }
+  // A VM's region has a second name, by which even a daemon that cannot search may ask the kernel.
+  for (const Descriptor& place : places) {
+    if (platform::has_other_openers(Descriptor::open(platform::path_of(place), O_RDONLY)) == false)
+      AllowList(folder).end_loss(platform::facts_of(place).st_ino);
+  }
   strays.may_be_more = has_lost_a_vm(folder) && !search.saw_everything();
   return strays;
 }
 
 bool has_lost_a_vm(const fs::path& folder) { return Search({.folder = folder}, {}).lacks_a_vm(); }
 
-bool has_lost_a_region(const fs::path& folder) {
-  return ListedFiles{folder}.complete() &&
+bool may_have_lost_a_vm(const fs::path& folder) { return Search({.folder = folder}, {}).may_lack_a_vm(); }
+
+bool lists_a_lost_region(const fs::path& folder) {
+  return !ListedFiles{folder}.empty() &&
          Search({.folder = folder}, {}).hidden() == Predecessors::Hidden::kLostRegion;
+}
+
+bool has_lost_a_region(const fs::path& folder) {
+  return ListedFiles{folder}.complete() && lists_a_lost_region(folder);
 }
 
 }  // namespace cotime::regions
