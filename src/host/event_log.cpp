@@ -212,8 +212,9 @@ class EventLog final : public Service {
       if (!listed) listed.emplace(context_.options.regions);
       if (listed->has_lost_one_of(guest.region->path())) continue;  // Its applications may never have left.
       const bool is_dated = looks_ == 0 || made != Nanos{};
-      writer_.add_sighting(guest.name,
-                           {.utc = is_dated ? std::min(made, missed) : missed, .is_arrival = true});
+      writer_.add_sighting(
+          guest.name,
+          {.utc = is_dated ? std::min(made, missed) : missed, .has_left = looks_ > 0, .is_arrival = true});
     }
   }
 
