@@ -81,15 +81,17 @@ void Publisher::replace(PageOwner::Found& found) {
 
 // What may have come before the `next` files. With `traced`, the clock's folder shows that something did.
 // False if the region and the state folder deny it.
-bool Publisher::look_back(const Files& next, bool traced, bool is_watched) {
+bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
+  const bool boots = !traced && owner_.is_in_a_new_container(next);
+  if (boots) Bequest::in(next).write({});
   const std::optional<bool> recalled = owner_.recalls_a_time(next);
-  had_time_ = traced || recalled.value_or(true);
+  had_time_ = !boots && (traced || recalled.value_or(true));
   presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false;
   if (!is_watched && old_pages_.survivors().are_possible(next, had_time_ && owner_.had_applications(next),
                                                          recalled.value_or(false)))
     old_pages_.watch({});
-  return recalled.value_or(true);
+  return !boots && recalled.value_or(true);
 }
 
 // An answer counts however late it is, until the clock has been set.

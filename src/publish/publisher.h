@@ -79,7 +79,7 @@ class Publisher {
 
  private:
   void replace(PageOwner::Found& found);
-  bool look_back(const Files& next, bool traced, bool is_watched);
+  bool look_back(Files& next, bool traced, bool is_watched);
   void heed_late_answer();
   bool leave_behind(bool ceiling_is_theirs);
   void start_over(MappedFiles next, std::optional<Reach> reach);

@@ -88,11 +88,18 @@ TEST_F(Identity, NorIsOneWithTheSameInodeOnAnotherMount) {
 }
 
 TEST_F(Identity, ANewContainerUnderAnOldNameOwesNothingToTheOldClock) {
-  rig.writer.reset();
   clock.reset();
-  for (const char* const suffix : {"", kCeilingSuffix, ".lock"}) fs::remove(beside(rig.page, suffix));
-  rig.start_agent();
-  known_bug("new-container-waits-for-consent", rig.writer->current().ceiling == Status::kUnsynced);
+  const platform::Mapping region(rig.sources.region, platform::Access::kWrite, records::kHostStatusOffset);
+  for (const auto& [is_new, is_free] : {std::pair{false, true}, {true, false}, {true, true}}) {
+    rig.mend();
+    rig.writer.reset();
+    rig.mark();
+    for (const char* const suffix : {"", kCeilingSuffix, ".lock"}) fs::remove(beside(rig.page, suffix));
+    if (is_new) ++region.as<records::Claim>(records::kClaimOffset).container;
+    rig.sources.region_was_free = is_free;
+    rig.start_agent();
+    EXPECT_EQ(rig.writer->current().ceiling == Status::kUnsynced, is_new && is_free);
+  }
 }
 
 TEST_F(Identity, AReplacedVmclockIsFollowed) {
