@@ -126,7 +126,9 @@ struct Thread {
 // `own` is the time from the start of what the line tells until it was logged.
 void claim_by_line(Claims& claims, Thread& guest, const json& event, Nanos round, const Period& own) {
   const std::string cause = text_in(event, "cause");
-  if (event.contains("lost")) {
+  // No tally shows the loss of a boot's first lines.
+  const bool skips_the_end = !guest.open.empty() && text_in(event, "from") == "SYNCED";
+  if (event.contains("lost") || skips_the_end) {
     claims.push_back({{std::min(own.since, guest.last_logged), own.until}, Claim::Rank::kLost, "lines_lost"});
   } else if (!guest.open.empty()) {
     // An agent that died may have taken its line for SYNCED along.
@@ -175,12 +177,11 @@ std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::st
     guest.cause = Thread{}.cause;
     const Nanos end = recorded_return(its_claims, {round, own.until});
     // Releases up to 0.4.0 named no guest.
-    for (Thread* const ended : {&guest, &guests[""]}) {
-      for (const std::size_t line : std::exchange(ended->open, {})) {
-        // The system clock may have been set back since.
-        const Nanos logged = clamped(number_in(events[line], "logged_utc_ns").value_or(0));
-        periods[line].until = logged > own.until ? logged : std::max(end, periods[line].since);
-      }
+    std::ranges::copy(std::exchange(guests[""].open, {}), std::back_inserter(guest.open));
+    for (const std::size_t line : std::exchange(guest.open, {})) {
+      // The system clock may have been set back since.
+      const Nanos logged = clamped(number_in(events[line], "logged_utc_ns").value_or(0));
+      periods[line].until = logged > own.until ? logged : std::max(end, periods[line].since);
     }
   }
   for (const auto& [name, guest] : guests) {

@@ -104,6 +104,20 @@ TEST_F(GuestHistoryTest, ADropoutIsNotListedForTheWaitOfItsLastLine) {
   EXPECT_THAT(guest_history(state.path(), "", {{112010ms, 113s}}).events, testing::IsEmpty());
 }
 
+TEST_F(GuestHistoryTest, ADropoutWhoseEndIsLostWithABootDoesNotLastUntilTheNext) {
+  leave(110s);
+  keeps_lines = false;
+  const std::uint64_t boot = report.first_agent_id;
+  report = synced_report();
+  report.first_agent_id = boot + 1;
+  changes = StatusChanges{};
+  round(150s);
+  keeps_lines = true;
+  leave(160s);
+  const Claims claims = guest_history(state.path(), "", {{120s, 140s}}).claims.at("");
+  EXPECT_THAT(judge(claims, {120s, 140s}), testing::Each(testing::Field(&Part::verdict, Verdict::kUnknown)));
+}
+
 TEST_F(GuestHistoryTest, ALineThatAHeldClockDatesLateIsListedForAllOfItsDropout) {
   const nlohmann::json line{{"to", "HOLDOVER"}, {"cause", "marker"}, {"began_ns", 5},
                             {"time_ns", 5},     {"age_ns", 0},       {"logged_utc_ns", Nanos{115s}.count()}};
