@@ -11,8 +11,7 @@
 **A record that does not go back to the boot** at first raised no doubt. A second reader refused that for a lost `daemon.lock`, and the tester met it on every host that had been upgraded from 0.6.0.
 A region that any record lacks now counts, and so does the loss of the record itself. That only makes the audit unknown. It is too little for an alarm in `cotime status`.
 
-**Cost.** The packaged daemon may not search. It asks the kernel through the region's second name, beside the folder, so the doubt ends with the VM. The tester had found it lasting after a restart of the daemon.
-If that name is gone too, or `daemon.lock` is, or the setting `regions` has changed, the host is unknown until root's `mark --all`.
+**Cost.** The packaged daemon may not search. So after a loss of `daemon.lock`, or a change of the setting `regions`, the host is unknown until root's `mark --all`. The doubt about a region [outlasts its VM](ended-vm-keeps-its-host-unknown.md).
 
 **Open** for a daemon without root, if the guest is a process whose agent stays down while an application runs on. Such a guest leaves the same files as one that was shut down in the outage.
 Doubting those was built, and made the host unknown for the rest of its boot after each such shutdown. The guest's own audit says unknown.

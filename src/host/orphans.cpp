@@ -71,8 +71,7 @@ bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
     strays_ = search_.get();
     next_search_ = now + kLookAtLaunches;
   }
-  if (!search_.valid() && now >= next_search_ &&
-      (strays_.may_be_more || doubts_the_record_ || !strays_.guests.empty()))
+  if (!search_.valid() && now >= next_search_ && (strays_.may_be_more || !strays_.guests.empty()))
     search_ = start_search(regions_);
   return is_over;
 }

@@ -95,7 +95,7 @@ void RegionHolders::follow(regions::AllowList& record) {
     files_.erase(member.serial);
     has_missed_a_loss_ |= !held.has_value();
     if (!held.has_value()) continue;
-    record.end_loss(member.mapping->inode());
+    record.end_loss(*member.mapping);
     if (!awaits_one_of(member)) freed.push_back(member);
   }
   const auto is_doubted = [this](const Member& member) {

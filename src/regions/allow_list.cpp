@@ -146,8 +146,9 @@ void AllowList::note_loss(const platform::Mapping& file, bool had_notice) {
   if (!had_notice) add(entry_of_lost(file.inode()));
 }
 
-void AllowList::end_loss(ino_t inode) {
-  for (const std::uint64_t entry : {inode, entry_of_lost(inode), remark(kNoVms, inode)}) replace(entry, 0);
+void AllowList::end_loss(const platform::Mapping& file) {
+  replace(entry_of_lost(file.inode()), 0);
+  replace(remark(kNoVms, file.inode()), 0);
 }
 
 void AllowList::clear_guest(const platform::Mapping& file) {

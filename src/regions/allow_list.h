@@ -43,7 +43,7 @@ class AllowList {
   // For a region that has gone, and that its guest may still have. One that `had_notice` needs no marker.
   void note_loss(const platform::Mapping& file, bool had_notice);
   // Once nobody has it, and once nobody has any lost region of its guest.
-  void end_loss(ino_t inode);
+  void end_loss(const platform::Mapping& file);
   void clear_guest(const platform::Mapping& file);
   // As that, but it says nothing of the time before an incomplete record.
   void withdraw_doubt(const platform::Mapping& file);

@@ -7,7 +7,6 @@
 #include <fstream>
 #include <sstream>
 
-#include "platform/lease.h"
 #include "platform/process_search.h"
 #include "records/claim.h"
 #include "regions/allow_list.h"
@@ -92,7 +91,8 @@ class Search {
     saw_everything_ = !unread && result.unsearched.empty();
     const bool is_any_held =
         std::ranges::any_of(found_, [](const auto& one) { return !one.holders.empty(); });
-    if (saw_everything_ && record == Record::kMend) missing_from(listed_).strike_off(folder_, !is_any_held);
+    if (saw_everything_ && !sought_.guests)
+      missing_from(listed_).strike_off(folder_, record == Record::kMend && !is_any_held);
     result.found = std::move(found_);
     return result;
   }
@@ -299,16 +299,13 @@ class Search {
 }  // namespace
 
 Predecessors reach_predecessors(const Sought& sought, const Reach& reach) {
-  return Search(sought, reach).run(sought.guests ? Record::kLeave : Record::kMend);
+  return Search(sought, reach).run(Record::kMend);
 }
 
 Strays find_strays(const fs::path& folder, Record record) {
   const Sought all{.folder = folder};
-  std::vector<Descriptor> places;
-  const Reach note_place = [&](const std::string& /*guest*/, const Descriptor& file) {
-    if (record == Record::kMend) places.push_back(Descriptor::open(platform::path_of(file), O_PATH));
-  };
-  Search search(all, note_place);
+  const Reach leave_alone = [](const std::string& /*guest*/, const Descriptor& /*file*/) {};
+  Search search(all, leave_alone);
   // A record may be incomplete for a whole boot, which is worth one search, but not one at every `status`.
   const auto least =
       record == Record::kMend ? Predecessors::Hidden::kUnknown : Predecessors::Hidden::kLostRegion;
@@ -316,11 +313,6 @@ Strays find_strays(const fs::path& folder, Record record) {
   Strays strays;
   for (const Predecessor& earlier : search.run(record).found) {
     if (!earlier.holders.empty()) strays.guests.insert(earlier.guest);
-  }
-  // A VM's region has a second name, by which even a daemon that cannot search may ask the kernel.
-  for (const Descriptor& place : places) {
-    if (platform::has_other_openers(Descriptor::open(platform::path_of(place), O_RDONLY)) == false)
-      AllowList(folder).end_loss(platform::facts_of(place).st_ino);
   }
   strays.may_be_more = has_lost_a_vm(folder) && !search.saw_everything();
   return strays;

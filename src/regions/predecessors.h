@@ -52,8 +52,9 @@ struct Strays {
   bool may_be_more = false;  // A VM's region is lost, and may be in a process that was not searched.
 };
 
-// With kMend, a search that saw everything strikes the regions that nobody has off the folder's record.
-enum class Record : bool { kLeave, kMend };
+// A search that saw everything strikes the regions that nobody has off the folder's record. With kMend, it
+// also ends the doubts that name no file.
+enum class Record : bool { kPrune, kMend };
 
 // It looks only if the folder may have lost one.
 [[nodiscard]] Strays find_strays(const std::filesystem::path& folder, Record record);

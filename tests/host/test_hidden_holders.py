@@ -180,23 +180,22 @@ def test_no_host_is_good_after_a_loss_that_its_record_cannot_rule_out(plant: Pla
     wait_for(lambda: hosts_verdict(plant) == "good", 60, "end of the doubt")
 
 
-def test_a_restarted_daemon_learns_by_the_second_name_that_a_lost_region_is_free(plant: Plant) -> None:
-    require_root()
-    os.chown(plant.regions, DAEMON, DAEMON)
-    plant.folder.chmod(0o755)
-    (plant.folder / "host").mkdir()
-    start_daemon_that_cannot_search(plant)
-    vm = Device(plant, "press", "ivshmem")
-    wait_for(vm.is_served, 10, "service")
-    vm.path.unlink()
-    wait_for(lambda: vm.signal() & VOID, 10, "the daemon to see the loss")
+@pytest.mark.parametrize("asks", [
+    True, pytest.param(False, marks=known_bug("ended-vm-keeps-its-host-unknown"))])
+def test_the_doubt_ends_with_the_vm_once_root_asks_for_the_status(plant: Plant, press: Device,
+                                                                  asks: bool) -> None:
+    wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    press.path.unlink()
+    wait_for(lambda: press.signal() & VOID, 10, "the daemon to see the loss")
     plant.kill(plant.daemon)
     start_daemon_that_cannot_search(plant)
     plant.boot("steady")
     assert hosts_verdict(plant) == "unknown"
-    vm.memory.close()
-    vm.file.close()
-    wait_for(lambda: hosts_verdict(plant) == "good", 60, "end of the doubt")
+    press.file.close()
+    if asks:
+        plant.on_host("status")
+    with the_bug():
+        wait_for(lambda: hosts_verdict(plant) == "good", 30, "end of the doubt")
 
 
 @known_bug("host-is-good-beside-a-vm-with-no-region")
