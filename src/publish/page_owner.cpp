@@ -107,19 +107,6 @@ bool is_unclaimed_since_boot(const Files& files) {
          view.host.time - view.counter.time_since_epoch() > view.marked.time;
 }
 
-// Whether somebody may still have one. After a quick relaunch, the daemon needs a moment to find it free.
-bool may_have_an_earlier_region(const Sources& sources) {
-  constexpr Nanos kLongestPause = std::chrono::milliseconds{256};
-  if (sources.in_vm) return false;
-  const fs::path folder = sources.region.parent_path();
-  for (Nanos pause = std::chrono::milliseconds{1};
-       regions::ListedFiles{folder}.has_lost_one_of(sources.region); pause *= 2) {
-    if (pause > kLongestPause || !regions::daemon_of(folder)) return true;
-    platform::sleep_for(pause);
-  }
-  return false;
-}
-
 // Closed if it cannot be.
 Descriptor open_in(HeldFolder& folder, const fs::path& file) {
   return Descriptor{::open(own_file(folder, file).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC)};
@@ -275,11 +262,7 @@ std::uint64_t PageOwner::keep_token(bool wanted) const try {
 
 std::optional<bool> PageOwner::recalls_a_time(const Files& files) {
   if (files.claim().boot == boot_) return true;
-  if (!std::exchange(has_asked_disk_, true)) {
-    boots_.ask(boot_);
-    has_lost_a_region_ = boots_.answer() != true && may_have_an_earlier_region(sources_);
-  }
-  if (has_lost_a_region_) return true;
+  if (!std::exchange(has_asked_disk_, true)) boots_.ask(boot_);
   if (const std::optional<bool> listed = boots_.answer()) return listed;
   const bool missed_no_claim = sources_.in_vm
                                    ? is_unclaimed_since_boot(files)
@@ -287,9 +270,22 @@ std::optional<bool> PageOwner::recalls_a_time(const Files& files) {
   return missed_no_claim ? std::optional{false} : std::nullopt;
 }
 
+// After a quick relaunch, the daemon needs a moment to find it free.
+bool PageOwner::may_have_an_earlier_region() const {
+  constexpr Nanos kLongestPause = std::chrono::milliseconds{256};
+  if (sources_.in_vm) return false;
+  const fs::path folder = sources_.region.parent_path();
+  for (Nanos pause = std::chrono::milliseconds{1};
+       regions::ListedFiles{folder}.has_lost_one_of(sources_.region); pause *= 2) {
+    if (pause > kLongestPause || !regions::daemon_of(folder)) return true;
+    platform::sleep_for(pause);
+  }
+  return false;
+}
+
 bool PageOwner::is_in_a_new_container(const Files& files) const {
   const std::uint64_t last = files.claim().container;
-  return sources_.region_was_free && last != 0 && last != container_ && !may_have_an_earlier_region(sources_);
+  return sources_.region_was_free && last != 0 && last != container_ && !may_have_an_earlier_region();
 }
 
 bool PageOwner::had_applications(const Files& files) const {

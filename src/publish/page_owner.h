@@ -60,10 +60,12 @@ class PageOwner {
   [[nodiscard]] std::uint64_t token() const;
   [[nodiscard]] std::uint64_t keep_token(bool wanted) const;
 
-  // Whether the region or the state folder says that the clock has been set in this boot, or the daemon's
-  // record that a lost region may be in use. Empty if only the folder could, and is silent. Only the first
-  // call waits for it.
+  // Whether the region or the state folder says that the clock has been set in this boot. Empty if only the
+  // folder could, and is silent. Only the first call waits for it.
   [[nodiscard]] std::optional<bool> recalls_a_time(const Files& files);
+
+  // Whether the daemon's record says that somebody may still have a lost region of this guest's.
+  [[nodiscard]] bool may_have_an_earlier_region() const;
 
   // Whether the region's last clock was another container's, and no handle of that can be left.
   [[nodiscard]] bool is_in_a_new_container(const Files& files) const;
@@ -116,7 +118,6 @@ class PageOwner {
   platform::Descriptor page_;  // It leads to that page, but does not count as an opener.
   bool may_be_covered_ = true;
   bool has_asked_disk_ = false;
-  bool has_lost_a_region_ = false;
   bool took_over_ = false;
   std::optional<Trails> trails_;
   LentFiles lent_;    // Of the files that have the path.

@@ -84,7 +84,8 @@ void Publisher::replace(PageOwner::Found& found) {
 bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
   const bool boots = !traced && owner_.is_in_a_new_container(next);
   if (boots) Bequest::in(next).write({});
-  const std::optional<bool> recalled = owner_.recalls_a_time(next);
+  std::optional<bool> recalled = owner_.recalls_a_time(next);
+  if (!traced && recalled != true && owner_.may_have_an_earlier_region()) recalled = true;
   had_time_ = !boots && (traced || recalled.value_or(true));
   presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false;
