@@ -18,6 +18,15 @@ Content* map_segment(int segment, platform::Access access) {
   return start == MAP_FAILED ? nullptr : static_cast<Content*>(start);
 }
 
+// Gives its id, or -1. It is marked for removal, so it lasts only while it is attached.
+template <class Content, class Detach>
+int make_segment(int mode, std::unique_ptr<Content, Detach>& attached) {
+  const int segment = ::shmget(IPC_PRIVATE, sizeof(Content), mode);
+  attached.reset(map_segment<Content>(segment, platform::Access::kWrite));
+  ::shmctl(segment, IPC_RMID, nullptr);
+  return attached ? segment : -1;
+}
+
 // Of all that the system allows.
 double share_of_segments_in_use() {
   shminfo limits{};
@@ -60,23 +69,17 @@ Trails Trails::make() noexcept {
   if (in_use >= 1.0 / 2) return {};
   const std::size_t count = in_use < 1.0 / 8 ? Roster::kTrails : 1;
 
-  // A segment that is marked for removal lasts only while it is attached.
-  std::array<std::unique_ptr<void, Detach>, Roster::kTrails + 1> held;
-  const auto create = [](auto& hold, std::size_t size, int mode) {
-    const int segment = ::shmget(IPC_PRIVATE, size, mode);
-    if (void* const start = ::shmat(segment, nullptr, 0); start != MAP_FAILED) hold.reset(start);
-    ::shmctl(segment, IPC_RMID, nullptr);
-    return hold ? segment : -1;
-  };
-  const int segment = create(held.back(), sizeof(Roster), 0644);
-  if (segment < 0) return {};
-  Roster& roster = *static_cast<Roster*>(held.back().get());
-  roster.key = platform::nonce() | 1U;
+  Trails made;
+  const int segment = make_segment(0644, made.roster_);
+  if (!made.roster_) return made;
+  made.name_ = {static_cast<std::uint64_t>(segment), platform::nonce() | 1U};
+  Roster& roster = *made.roster_;
+  roster.key = made.name_.key;
   for (std::size_t i = 0; i < Roster::kTrails; ++i) {
-    roster.segments[i] = i < count ? create(held[i], sizeof(Trail), i == Roster::kCommon ? 0666 : 0644) : -1;
+    roster.segments[i] = i < count ? make_segment(i == Roster::kCommon ? 0666 : 0644, made.trails_[i]) : -1;
     roster.users[i] = Roster::kFree;
   }
-  return {{static_cast<std::uint64_t>(segment), roster.key}, platform::Access::kWrite};
+  return made;
 }
 
 // It takes no privilege to give a segment away, and its maker keeps an owner's rights.
