@@ -1,9 +1,10 @@
-# A marked jump is logged as `found_wrong` if the region is cut short in the pause
+# A marked jump is logged as `found_wrong` if its marker is lost with the region
 
 **Found by** the tester of the clients, in a soak with lost files. 0.6.0 has it too.
 
 **How it shows.** A guest is paused and marked, its region is cut short, and it resumes with its counter frozen or moved. No reading is outside its bound, but the host logs `found_wrong` for 9 to 333 ms.
 That happened in 6 cases of 6. With no cut, a deletion in its place, or no jump, it happened in none of 18.
+It also happens if the region is deleted while the agent is down, since the next agent cannot see a marker there.
 
 **Cause.** The cut erases the marker, so the agent finds a jump that nobody has announced.
 

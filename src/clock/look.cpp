@@ -55,6 +55,7 @@ View view_of(const Shared& shared, const Markers& known) {
     view.host.time = host_time(load(status.host_time_ns));
     view.host.timescale = load(status.timescale);
     if (before != known || shared.counts_marks) view.marks = load(status.marker);
+    view.steady = shared.counts_marks && status.is_steady();
     if (before != known) {
       view.dated_marker = load(status.dated_marker);  // First, since it is stored after its date.
       view.marked = date_in(status.marked);

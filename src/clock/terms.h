@@ -37,6 +37,7 @@ struct View {
   records::Dated marked_before;
   std::uint64_t dated_marker = 0;
   std::uint64_t marks = 0;  // How many markers have been completed.
+  bool steady = false;      // The reference cannot be set. Only the agent asks.
   Cover trail;              // The highest, if a marker lacks a date.
 };
 
@@ -45,6 +46,7 @@ struct Leg {
   ClockModel model;
   std::uint64_t timescale = 0;  // The one that the clock was last steered to.
   bool adrift = false;          // The counter has jumped, and no exchange has found the time since.
+  std::uint8_t steady = 0;      // 1 if the reference of that timescale cannot be set.
 
   [[nodiscard]] bool is_bounded() const {
     return model.ceiling != Status::kUnsynced && model.bound.initial != kUnbounded;

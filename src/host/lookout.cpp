@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/sleep_hook.h"
+#include "records/claim.h"
 #include "records/marking.h"
 #include "regions/folder_lock.h"
 #include "transport/marking.h"
@@ -135,7 +136,11 @@ void Lookout::tell(const Member& member) const {
       host_status.reference != reference_.code())
     host_status.serve(timescale_.id(), reference_.code());
   // If the region is in fact being removed, it is voided again when it has gone.
-  if (signal.voided() && !member.mapping->replaced()) host_status.signal_word &= ~records::Signal::kVoid;
+  if (signal.voided() && !member.mapping->replaced()) {
+    auto& claim = member.mapping->as<records::Claim>(records::kClaimOffset);
+    claim.put_back = claim.page.load();
+    host_status.signal_word &= ~records::Signal::kVoid;
+  }
 
   if (trouble_ == ReferenceState::kSuspended || trouble_ == ReferenceState::kTscWithdrawn) {
     if (!signal.held()) trouble_is_ahead_ ? host_status.hold_warning() : host_status.hold_alarm();

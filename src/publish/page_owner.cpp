@@ -158,6 +158,8 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
               .counter_file = file_number(facts_of(sources_.counter)),
               .counter = text_of(sources_.counter)},
       boot_(name_of_boot(header_.boot, path_, sources_.counter)),
+      bare_boot_(name_of_boot(header_.boot, {}, sources_.counter)),
+      former_boot_(boot_),
       container_(transport::identity_of(platform::name_of_container())),
       boots_(sources_.state, sources_.name) {
   if (!sources_.vmclock.empty()) {
@@ -207,7 +209,8 @@ PageOwner::Found PageOwner::find() {
   const struct stat region = facts_of(opened_[kRegion]);
   found.has_region = (S_ISCHR(region.st_mode) || header.region_device == region.st_dev) &&
                      header.vmclock_file == number_of(opened_[kVmclock]) && attach_markers(files) == 0 &&
-                     (files.claim().page == header.claim || files.claim().page == 0);
+                     (files.claim().page == header.claim || files.claim().page == 0) &&
+                     files.claim().put_back != header.claim;
   took_over_ = !found.has_region;
   return found;
 }
@@ -233,7 +236,7 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   const platform::Mapping mapping(file, path, Access::kWrite, sizeof(CeilingFile));
   auto& named = mapping.as<CeilingFile>();
   const auto found = CeilingArea::of(named).note.read();
-  if (!found || found->boot != boot_) return reach;
+  if (!found || !is_of_this_boot(found->boot)) return reach;
   const auto time = end_ceiling(named.word);
   const Cover word{named.word};
   if (!word.names(found->generation) && !word.names(found->generation + 1)) return reach;
@@ -261,7 +264,7 @@ std::uint64_t PageOwner::keep_token(bool wanted) const try {
 }
 
 std::optional<bool> PageOwner::recalls_a_time(const Files& files) {
-  if (files.claim().boot == boot_) return true;
+  if (is_of_this_boot(files.claim().boot)) return true;
   if (!std::exchange(has_asked_disk_, true)) boots_.ask(boot_);
   if (const std::optional<bool> listed = boots_.answer()) return listed;
   const bool missed_no_claim = sources_.in_vm
@@ -290,7 +293,7 @@ bool PageOwner::is_in_a_new_container(const Files& files) const {
 
 bool PageOwner::had_applications(const Files& files) const {
   return sources_.follows_an_agent ||
-         (files.claim().boot == boot_ && (sources_.in_vm || files.claim().container == container_));
+         (is_of_this_boot(files.claim().boot) && (sources_.in_vm || files.claim().container == container_));
 }
 
 // Those that the first page names, if they still exist. They then stay, since other threads use them.
@@ -308,12 +311,15 @@ void PageOwner::open_markers() {
   opened_[kRegion] = open_for_lending(sources_.region);
 }
 
-int PageOwner::attach_markers(Files& files) const {
+int PageOwner::attach_markers(Files& files) {
   const PathText vmclock = text_of(sources_.vmclock);
   const PathText region = text_of(sources_.region);
   if (const int failure = files.attach_markers(vmclock.data(), region.data())) return failure;
   files.page.vmclock.set(vmclock);
   files.page.region.set(region);
+  if (const records::Claim& claim = files.claim(); named_.st_ino == 0 && claim.bare_boot == bare_boot_ &&
+                                                   (sources_.in_vm || claim.container == container_))
+    former_boot_ = claim.boot;
   return 0;
 }
 
@@ -440,10 +446,12 @@ void PageOwner::claim(const Files& files, bool is_set) {
   const transport::UnplugGuard guard;
   records::Claim& claim = files.claim();
   keep(claim.page, files.notes.header.claim);
+  keep(claim.put_back, 0);
   if (took_over_) keep(claim.took_over, files.notes.header.region_file);
   if (!is_set) return;
   keep(claim.container, container_);
   keep(claim.boot, boot_);
+  keep(claim.bare_boot, bare_boot_);  // Last, or it would vouch for an earlier boot's name.
   boots_.keep(boot_);
 }
 

@@ -92,6 +92,11 @@ class PageOwner {
   bool mend();
 
   [[nodiscard]] std::uint64_t boot() const { return boot_; }
+  // The last agent's name for this boot. It differs if that gave the page another path.
+  [[nodiscard]] std::uint64_t former_boot() const { return former_boot_; }
+  [[nodiscard]] bool is_of_this_boot(std::uint64_t name) const {
+    return name == boot_ || name == former_boot_;
+  }
   // Names the counter too.
   [[nodiscard]] std::uint64_t label(const PageHeader& page) const { return boot_ + page.counter_file; }
   [[nodiscard]] const Sources& sources() const { return sources_; }
@@ -99,7 +104,7 @@ class PageOwner {
  private:
   void give_trails(Files& files);
   void open_markers();
-  [[nodiscard]] int attach_markers(Files& files) const;
+  [[nodiscard]] int attach_markers(Files& files);
   void open_ceiling(const std::filesystem::path& path);
   void check_place() const;
   void note_named(const Files& files);
@@ -112,6 +117,8 @@ class PageOwner {
   platform::Descriptor lock_;
   PageHeader header_;
   std::uint64_t boot_;  // Names this boot of this guest.
+  std::uint64_t bare_boot_;
+  std::uint64_t former_boot_;
   std::uint64_t container_;
   DiskNote boots_;             // Those in which the clock was set.
   struct stat named_{};        // The last page of this agent's that had the path.

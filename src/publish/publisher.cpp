@@ -30,7 +30,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     writer_.emplace(found.files->notes.shared, faults_);
     inherited_ = writer_->current();
     const auto note = note_in(found.files->page, found.files->ceiling_file);
-    if (note && note->boot == boot() && note->epoch == epoch_of(writer_->entry())) adopt(*note);
+    if (note && owner_.is_of_this_boot(note->boot) && note->epoch == epoch_of(writer_->entry())) adopt(*note);
   }
   if (found.files && found.has_ceiling && !writer_->lost()) {
     owner_.resume(*found.files);
@@ -39,7 +39,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     replace(found);
   }
   had_time_ = had_time_ || writer_->entry().terms.is_set();
-  if (had_time_ || sources.follows_an_agent) old_pages_.recall();
+  if (had_time_ || sources.follows_an_agent) old_pages_.recall(former_boot());
   has_stragglers_ = has_stragglers_ || old_pages_.are_in_use();
   note_.token = owner_.keep_token(note_.consent.stands());
   keep_note();
@@ -58,6 +58,9 @@ void Publisher::replace(PageOwner::Found& found) {
   EpochNote note;
   std::optional<Reach> reach = owner_.end_named(note);
   const bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
+  // The clock has been at another path since these files, and may have left handles there.
+  if (is_watched && former_boot() != boot() && !found.has_region && !owner_.sources().region_was_free)
+    old_pages_.watch({});
   // The page is then an older copy, which has been written back.
   const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
   if (remains && !outdated) hand_on(found.files->page, next->page);
@@ -88,7 +91,7 @@ bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
   if (!traced && recalled != true && owner_.may_have_an_earlier_region()) recalled = true;
   had_time_ = !boots && (traced || recalled.value_or(true));
   presumes_a_time_ = !traced && !recalled.has_value();
-  has_lost_its_notes_ = traced && recalled == false;
+  has_lost_its_notes_ = traced && recalled == false && next.claim().boot == 0;
   if (!is_watched && old_pages_.survivors().are_possible(next, had_time_ && owner_.had_applications(next),
                                                          recalled.value_or(false)))
     old_pages_.watch({});
@@ -120,7 +123,8 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const auto bequest = Bequest::in(*next).read();
   // An old copy of the region fits no ceiling. With no ceiling, the host's consent is used by starting
   // afresh.
-  const bool ours = bequest && bequest->label == owner_.label(next->notes.header) && bequest->epoch != 0;
+  const bool ours = bequest && owner_.is_of_this_boot(bequest->label - next->notes.header.counter_file) &&
+                    bequest->epoch != 0;
   const bool counts = ours && (reach ? note_.generation - bequest->generation <= 1
                                      : next->host_status().consented_timescale.load() == 0);
   if (counts) {

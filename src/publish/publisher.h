@@ -54,6 +54,7 @@ class Publisher {
 
   // Names this boot of this guest.
   [[nodiscard]] std::uint64_t boot() const { return owner_.boot(); }
+  [[nodiscard]] std::uint64_t former_boot() const { return owner_.former_boot(); }
 
   // Whether the clock had been set before this agent began, and the model that was then left, if any was.
   [[nodiscard]] bool had_earlier_page() const { return had_time_; }

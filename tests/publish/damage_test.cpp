@@ -249,6 +249,21 @@ TEST(CutRegion, GetsAJumpFoundWrongOnlyIfNobodyHadMarkedIt) {
   known_bug("lost-marker-is-found-wrong", !is_found_wrong(true));
 }
 
+TEST(LostRegion, AnotherTimescaleCountsOnlyAgainstAReferenceThatCanStep) {
+  for (const clockid_t reference : {CLOCK_MONOTONIC_RAW, CLOCK_TAI}) {
+    Rig rig;
+    rig.host_status().reference = reference;
+    rig.set(HostTime{5000s}, Rig::kTimescale);
+    rig.advance(4ms);
+    rig.writer.reset();
+    ++rig.timescale;
+    rig.replace_region();
+    rig.start_agent();
+    rig.resync();
+    EXPECT_EQ(rig.writer->take_retracted().has_value(), reference == CLOCK_TAI);
+  }
+}
+
 TEST_F(Damage, AHandleThatWasIdleThroughAConsentIsNotHeldAfterItsRegionIsLostWithNoAgent) {
   rig.jump(24h);
   rig.mark_undated();

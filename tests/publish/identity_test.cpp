@@ -115,6 +115,53 @@ TEST_F(Identity, AReplacedVmclockIsFollowed) {
   EXPECT_TRUE(distrusted(now(clock)));
 }
 
+TEST_F(Identity, AClockThatMovesToAnotherPathGoesOnNoLowerInANewEpoch) {
+  rig.jump(100s);
+  rig.run_free();
+  const cotime_reading last = now(clock);
+  rig.page = rig.folder / "elsewhere/clock";
+  for (int start = 0; start < 2; ++start) {
+    rig.start_agent();
+    const cotime_reading first = now(rig.open());
+    EXPECT_GE(first.time_ns, last.time_ns);
+    EXPECT_NE(first.epoch, last.epoch);
+    EXPECT_TRUE(distrusted(now(clock)));
+    EXPECT_TRUE(rig.writer->has_stragglers());
+  }
+}
+
+TEST_F(Identity, OneThatMovesBackKnowsOfTheHandlesThatItLeaves) {
+  clock.reset();
+  const fs::path first = std::exchange(rig.page, rig.folder / "elsewhere/clock");
+  rig.start_agent();
+  clock = rig.open();
+  rig.page = first;
+  rig.start_agent();
+  rig.mend();
+  EXPECT_TRUE(rig.writer->has_stragglers());
+}
+
+TEST_F(Identity, AnotherSpellingOfThePathForgetsNoLostPage) {
+  fs::remove(rig.page);
+  ASSERT_TRUE(rig.mend());
+  fs::create_directory_symlink(".", rig.folder / "link");
+  rig.page = rig.folder / "link/clock";
+  for (int start = 0; start < 2; ++start) {
+    rig.start_agent();
+    EXPECT_TRUE(rig.writer->has_stragglers());
+  }
+  clock.reset();
+  rig.mend();
+  EXPECT_FALSE(rig.writer->has_stragglers());
+}
+
+TEST_F(Identity, AChangeOfTheCounterLosesNoNote) {
+  rig.sources.counter.clear();
+  rig.start_agent();
+  EXPECT_TRUE(rig.writer->had_earlier_page());
+  EXPECT_FALSE(rig.writer->has_lost_its_notes());
+}
+
 TEST_F(Identity, FilesThatCannotBeReplacedAreNotEnded) {
   rig.writer.reset();
   for (const char* const suffix : {"", kCeilingSuffix}) {
