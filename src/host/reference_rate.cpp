@@ -36,6 +36,11 @@ void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool tro
   const bool departs = apart - doubt > 2 * declared_ppm;
   const Nanos kept = left_ - usual_since_;
   const double slew = std::abs(present_.ppm - lasting_ppm);
+  // The answer may come only after the trouble, or after the daemon's start.
+  if (troubled) slew_ppm_ = 0;
+  if ((troubled || now - present_since_ < kLastingRate) &&
+      slew - present_.doubt_ppm > 2 * declared_ppm + slew_ppm_)
+    slew_ppm_ = slew + present_.doubt_ppm;
   if (troubled) {
     base_ = next_base_ = sighting;
     present_since_ = now;
@@ -43,14 +48,13 @@ void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool tro
     const bool had_settled = kept >= kLastingRate && std::abs(usual_.ppm) > 2 * declared_ppm + doubt;
     const double least_slew = std::max(std::abs(usual_.ppm), had_settled ? 0 : kMostCorrectionPpm);
     departure_ppm_ = departs && std::abs(present_.ppm) > least_slew ? apart + doubt : 0;
-    slew_ppm_ = departs && slew - present_.doubt_ppm > 2 * declared_ppm ? slew + present_.doubt_ppm : 0;
     return;
   }
   if (rate_between(next_base_, sighting).doubt_ppm < kWellMeasuredPpm)
     base_ = std::exchange(next_base_, sighting);
-  if (slew + present_.doubt_ppm <= 2 * declared_ppm)
-    slew_ppm_ = 0;  // The answer was from before a correction.
-  if (apart + doubt <= 2 * declared_ppm) departure_ppm_ = slew_ppm_ = 0;  // It ended with no trouble.
+  // A slew may end with no trouble, and an answer may have been from before a correction.
+  if (slew + present_.doubt_ppm <= 2 * declared_ppm) slew_ppm_ = 0;
+  if (apart + doubt <= 2 * declared_ppm) departure_ppm_ = 0;
   if (departure_ppm_ + slew_ppm_ != 0 && now - present_since_ < std::max(kept, kLastingRate)) return;
   // With no trouble since the usual rate was served, a departure is one that the watch has yet to report.
   if (departs && present_since_ < left_) return;

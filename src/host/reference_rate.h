@@ -30,7 +30,11 @@ class ReferenceRate {
 
   ReferenceRate() = default;
   explicit ReferenceRate(const Sighting& first)
-      : base_(first), next_base_(first), usual_since_(first.after), left_(first.after) {}
+      : base_(first),
+        next_base_(first),
+        usual_since_(first.after),
+        left_(first.after),
+        present_since_(first.after) {}
 
   // While the reference is `troubled`, each rate is measured from the sighting before. `lasting_ppm` is
   // the rate that the time daemon lately meant to keep, or NaN. It can only widen the limit.
@@ -38,7 +42,7 @@ class ReferenceRate {
 
   [[nodiscard]] const Measured& present() const { return present_; }
 
-  // It changes only in a trouble, and when the present rate has turned out to last.
+  // It changes only in a trouble, and when the present rate turns out to be a slew or to last.
   [[nodiscard]] double limit_ppm(double declared_ppm) const {
     return declared_ppm + std::max(departure_ppm_, slew_ppm_) / 2;
   }

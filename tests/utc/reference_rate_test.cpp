@@ -107,12 +107,25 @@ TEST_F(SteeredRate, ChronydsAnswerTellsSuchASlewFromACorrection) {
   EXPECT_EQ(limit(), kDeclaredPpm);
 }
 
+TEST_F(SteeredRate, EvenIfItComesAfterTheSlewHasBegun) {
+  run(0, 5s);
+  break_to(25, 1s);
+  lasting_ppm_ = 0;
+  run(25, 5s);
+  EXPECT_NEAR(limit(), 13.5, 0.5);
+}
+
+TEST_F(SteeredRate, OrTheDaemonStartedInIt) {
+  lasting_ppm_ = 0;
+  run(25, 5s);
+  EXPECT_NEAR(limit(), 14, 0.5);
+  break_to(0, 0s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+}
+
 TEST_F(SteeredRate, AFalseAnswerNarrowsNothingAndWidensNothingForGood) {
   lasting_ppm_ = 500;
-  run(0, 5s);
-  break_to(0, 1s);
-  EXPECT_EQ(limit(), kDeclaredPpm);
-  break_to(20, 61s);
+  run(20, 61s);
   EXPECT_EQ(limit(), kDeclaredPpm);
   break_to(500, 1s);
   EXPECT_GE(limit(), 241);
