@@ -16,8 +16,7 @@ using records::GuestReport;
 // The times of a clock that has yet to reach this timescale count back from its report, taken as new, and
 // are put right when the dropout ends.
 Nanos utc_of(HostTime time, const GuestReport& report, const Moment& now) {
-  const bool comparable = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced ||
-                          clock::names_timescale(report.epoch, now.timescale);
+  const bool comparable = clock::names_timescale(report.epoch, now.timescale);
   const Nanos age =
       monitor::saturating_difference(comparable ? now.reference.value_or(report.time) : report.time, time);
   return now.utc - std::max(age, Nanos::zero());  // Whatever the guest says, nothing begins after it is seen.
@@ -163,9 +162,7 @@ std::vector<Fact> Watch::found_gone(Nanos utc, std::string_view cause) {
   return take_news();
 }
 
-void Watch::log_has_changed() {
-  std::erase_if(last_facts_, [](const Fact& fact) { return fact.kind == Fact::Kind::kSynced; });
-}
+void Watch::log_has_changed() { last_facts_.clear(); }
 
 // A region that is let go has been made void, so only its report still means anything.
 void Watch::copy_last_words(const Look& last_words) {

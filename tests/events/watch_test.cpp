@@ -92,6 +92,25 @@ TEST_F(WatchTest, ADeadAgentsGuestDropsOutWhenItsMarginEndsAndOnlyOnce) {
   EXPECT_THAT(look(51s), ElementsAre("agent_down 30+20"));
 }
 
+TEST_F(WatchTest, ARestoredLogIsToldAgainHowItsOpenDropoutEnded) {
+  look(35s);
+  const std::vector<Incident> backup = lines;
+  recover(Cause::kAgentDown, 30s, 20s);
+  look(51s);
+  lines = backup;
+  watch.log_has_changed();
+  EXPECT_THAT(look(52s), ElementsAre("agent_down 30+20"));
+  watch.log_has_changed();
+  look(53s);
+  EXPECT_EQ(lines.size(), 2);
+}
+
+TEST_F(WatchTest, AReportOnAnotherTimescaleIsNotDatedByThisOne) {
+  const Moment now{35s + kUtcOffset, HostTime{24h}, report.epoch + 1};
+  EXPECT_THAT(log(watch.observe({monitor::condition_of(*region, false, now.reference), now})),
+              ElementsAre("agent_silent 35+"));
+}
+
 TEST_F(WatchTest, AMarkerEndsSyncedWithoutTheAgent) {
   ++region->host_status.marker;
   EXPECT_THAT(look(5s), ElementsAre("marker 5+"));
