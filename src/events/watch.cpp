@@ -16,7 +16,11 @@ using records::GuestReport;
 // The times of a clock that has yet to reach this timescale count back from its report, taken as new, and
 // are put right when the dropout ends.
 Nanos utc_of(HostTime time, const GuestReport& report, const Moment& now) {
-  const bool comparable = clock::names_timescale(report.epoch, now.timescale);
+  // A new timescale often has the old one's times. It has not if they put the report before the host's boot.
+  const bool may_fit = monitor::saturating_difference(now.reference.value_or(report.time), report.time) <=
+                       now.utc - now.boot.utc;
+  const bool was_right = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced;
+  const bool comparable = clock::names_timescale(report.epoch, now.timescale) || (was_right && may_fit);
   const Nanos age =
       monitor::saturating_difference(comparable ? now.reference.value_or(report.time) : report.time, time);
   return now.utc - std::max(age, Nanos::zero());  // Whatever the guest says, nothing begins after it is seen.

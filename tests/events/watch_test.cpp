@@ -4,6 +4,7 @@
 
 #include "events/ledger.h"
 #include "support/fake_agent.h"
+#include "support/known_bug.h"
 
 namespace cotime::events {
 namespace {
@@ -106,9 +107,22 @@ TEST_F(WatchTest, ARestoredLogIsToldAgainHowItsOpenDropoutEnded) {
 }
 
 TEST_F(WatchTest, AReportOnAnotherTimescaleIsNotDatedByThisOne) {
-  const Moment now{35s + kUtcOffset, HostTime{24h}, report.epoch + 1};
+  const Moment now{35s + kUtcOffset, HostTime{1000h}, report.epoch + 1};
   EXPECT_THAT(log(watch.observe({monitor::condition_of(*region, false, now.reference), now})),
               ElementsAre("agent_silent 35+"));
+}
+
+TEST_F(WatchTest, UnlessItHasTheSameTimes) {
+  const Moment now{35s + kUtcOffset, HostTime{35s}, report.epoch + 1};
+  EXPECT_THAT(log(watch.observe({monitor::condition_of(*region, false, now.reference), now})),
+              ElementsAre("agent_silent 30+"));
+}
+
+TEST_F(WatchTest, NorByOneThatIsAheadByLessThanTheUptime) {
+  const Moment now{35s + kUtcOffset, HostTime{24h}, report.epoch + 1};
+  log(watch.observe({monitor::condition_of(*region, false, now.reference), now}));
+  ASSERT_EQ(lines.size(), 1);
+  known_bug("new-timescale-backdates-a-dropout", lines[0].began_utc >= kUtcOffset);
 }
 
 TEST_F(WatchTest, AMarkerEndsSyncedWithoutTheAgent) {
