@@ -9,6 +9,7 @@ Applications on the old path had no bound, while `cotime audit` said good and th
 
 **Fix.** The region's claim also names the boot without the path. If that fits, and the container is the same, the agent takes the last agent's name for this boot as its own too.
 A move is then a loss of the clock's folder: a new epoch begins no lower, failed assumptions stay failed, and the audit says unknown while an application may be on the old page.
+The tester of this fix found that a move back went on from the stale page, 98 s lower. Files that the clock has left are now ended, and count for nothing.
 The name itself stays as it was, since the notes of 0.6.0 bear it.
 
 **Elsewhere.** The same name guards the bequest, the note of the epoch, the note of failures and the `PATH.old-*` files. All accept the former name, which also mends a path that is only spelled in another way.

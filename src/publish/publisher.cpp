@@ -57,10 +57,15 @@ void Publisher::replace(PageOwner::Found& found) {
   std::optional<Remains> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
   EpochNote note;
   std::optional<Reach> reach = owner_.end_named(note);
-  const bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
-  // The clock has been at another path since these files, and may have left handles there.
-  if (is_watched && former_boot() != boot() && !found.has_region && !owner_.sources().region_was_free)
-    old_pages_.watch({});
+  bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
+  // If the clock has been at another path since, these files say nothing of its time or its handles.
+  if (former_boot() != boot() &&
+      (found.files ? next->claim().page != found.files->notes.header.claim : note.boot == boot())) {
+    remains.reset();
+    reach.reset();
+    note = {.token = owner_.keep_token(false)};
+    is_watched = false;
+  }
   // The page is then an older copy, which has been written back.
   const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
   if (remains && !outdated) hand_on(found.files->page, next->page);

@@ -130,14 +130,18 @@ TEST_F(Identity, AClockThatMovesToAnotherPathGoesOnNoLowerInANewEpoch) {
   }
 }
 
-TEST_F(Identity, OneThatMovesBackKnowsOfTheHandlesThatItLeaves) {
+TEST_F(Identity, OneThatMovesBackDoesNotGoOnFromItsOldPage) {
   clock.reset();
   const fs::path first = std::exchange(rig.page, rig.folder / "elsewhere/clock");
   rig.start_agent();
   clock = rig.open();
+  rig.jump(100s);
+  rig.run_free();
+  const cotime_reading last = now(clock);
   rig.page = first;
   rig.start_agent();
   rig.mend();
+  EXPECT_GE(now(rig.open()).time_ns, last.time_ns);
   EXPECT_TRUE(rig.writer->has_stragglers());
 }
 
