@@ -97,10 +97,15 @@ std::optional<Fact> fact_in(const nlohmann::json& entry) try {
 }
 
 std::vector<Fact> Watch::observe(const Look& look) {
-  // A blank region is not the one that it was SYNCED in. But one look may come just after a cut, or just
+  // A region that stays blank has lost its guest. One look alone may come just after a cut, or just
   // before a running agent's first report in its next region.
   const bool was_blank = std::exchange(is_blank_, look.condition.state == State::kAbsent);
-  if (was_blank && is_blank_ && last_synced_) return found_gone(look.now.utc, kGuestStopped);
+  if (was_blank && is_blank_ && last_synced_) {
+    if (!has_had_a_report_) return found_gone(look.now.utc, kGuestStopped);
+    end_synced(kRegionDeleted);  // It was cut short, and lengthened again.
+    return take_news();
+  }
+  has_had_a_report_ |= !is_blank_;
   const GuestReport* const report = report_in(look);
   if (report == nullptr) return {};
   if (last_synced_ && last_synced_->next.boot != report->first_agent_id) end_synced(kGuestRebooted);
@@ -149,6 +154,7 @@ std::vector<Fact> Watch::observe_deleted(const Look& look) {
 }
 
 std::vector<Fact> Watch::region_replaced(const Look& last_words) {
+  has_had_a_report_ = false;
   copy_last_words(last_words);
   return take_news();
 }

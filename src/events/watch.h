@@ -88,7 +88,8 @@ class Watch {
   std::vector<Fact> last_facts_;
   std::optional<LastSynced> last_synced_;
   Nanos outside_since_ = Nanos::max();
-  bool is_blank_ = false;  // At the last look, no agent had reported in the region.
+  bool has_had_a_report_ = false;  // This very region.
+  bool is_blank_ = false;          // At the last look, no agent had reported in the region.
 };
 
 }  // namespace cotime::events

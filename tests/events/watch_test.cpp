@@ -194,6 +194,11 @@ TEST_F(WatchTest, ARegionThatHasJustBeenCutShortIsNoStop) {
   EXPECT_THAT(log(watch.observe_deleted({{}, {kUtcOffset + 5s}})), ElementsAre("region_deleted 0+"));
 }
 
+TEST_F(WatchTest, NorIsOneThatHasBeenLengthenedAgain) {
+  look_at_blank(2s);
+  EXPECT_THAT(look_at_blank(3s), ElementsAre("region_deleted 0+"));
+}
+
 TEST_F(WatchTest, ADropoutEndsWhenItsGuestLeaves) {
   look(35s);
   EXPECT_THAT(log(watch.region_gone({{.report = report}, {kUtcOffset + 40s}})),
