@@ -209,11 +209,10 @@ GuestHistory history_of(const std::string& guest, const fs::path& log, const fs:
                                 return one.kind == Stretch::Kind::kSynced && one.tag != 0;
                               });
   history.away = times_away(record, incidents);
-  const Nanos came = !region.empty() && !has_left ? platform::birth_of(region) : Nanos::max();
-  history.before_its_files = before_its_files(record, incidents, history.claims, came);
-  Periods stays = stays_of(history.claims);
-  if (came != Nanos::max()) stays.push_back({came});
-  history.stays = without(merged(std::move(stays)), history.away);
+  const bool is_here = !region.empty() && !has_left;
+  history.before_its_files = before_its_files(record, incidents, history.claims,
+                                              is_here ? platform::birth_of(region) : Nanos::max());
+  history.stays = without(is_here ? Periods{Period{}} : stays_of(history.claims), history.away);
   return history;
 }
 

@@ -166,6 +166,7 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   record_.id = goes_on ? earlier->id : drawn_id();
   Reference::News& news = reference.news();
   const bool stale = recent && is_short(options.regions);  // The last daemon kept no notes.
+  if (stale) regions::AllowList(options.regions).tell_vms_apart();
   news.notes = open_notes(options.regions, record_.boot, stale);
   // The kernel's clocks have the witness's own oscillator.
   const double allowed_ppm = options.steering_limit_ppm - (reference.is_device() ? 0 : kWitnessPpm);

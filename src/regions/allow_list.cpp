@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "platform/procfs.h"
 #include "records/claim.h"
 #include "regions/regions.h"
 #include "transport/device.h"
@@ -168,6 +169,17 @@ void AllowList::note_complete() { add(kComplete); }
 void AllowList::note_earlier_daemon() {
   if (!cover(kComplete) && std::cmp_equal(platform::facts_of(file_.path()).st_size, kSize))
     add(kFollowsALostRecord);
+}
+
+void AllowList::tell_vms_apart() {
+  std::set<std::uint64_t> vms;
+  for (const auto& entry : platform::entries_of(file_.path().parent_path())) {
+    const struct stat facts = platform::facts_of(entry);
+    if (facts.st_nlink > 1 || region_offset(facts) != 0) vms.insert(facts.st_ino);
+  }
+  for (const std::uint64_t entry : file_.as<AllowedFiles>().inodes) {
+    if (entry != 0 && (entry & kTag) == 0 && !vms.contains(entry)) add(remark(kNoVms, entry));
+  }
 }
 
 bool AllowList::cover(ino_t inode) const {

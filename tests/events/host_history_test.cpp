@@ -6,7 +6,6 @@
 #include "events/history.h"
 #include "events/roll.h"
 #include "events/watch.h"
-#include "platform/file_facts.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::events {
@@ -115,14 +114,12 @@ TEST_F(HostHistoryTest, LostLinesAreOfNoTimeThatIsProvedGood) {
   EXPECT_EQ(ask({110s, 151s}).events.size(), 1);
 }
 
-TEST_F(HostHistoryTest, ARegionDoesNotPutItsGuestOnTheHostBeforeItWasMade) {
+TEST_F(HostHistoryTest, AGuestThatIsBackMayNeverHaveStopped) {
   const ScratchFolder regions{"/dev/shm"};
-  if (platform::birth_of(regions.write("guest-press", "")) == Nanos{})
-    GTEST_SKIP() << "files have no birth here";
+  static_cast<void>(regions.write("guest-press", ""));
   record("press", {0s, 50s});
   log({{1, true, 1}, std::string(kGuestStopped), 50s, 100s}, 150s);
-  EXPECT_FALSE(host_history(logs.path(), regions.path(), "", {{60s, 70s}}).claims.contains("press"));
-  EXPECT_TRUE(host_history(logs.path(), regions.path(), "", {{160s, 170s}}).claims.contains("press"));
+  EXPECT_TRUE(host_history(logs.path(), regions.path(), "", {{60s, 70s}}).claims.contains("press"));
 }
 
 TEST_F(HostHistoryTest, AWrongStretchHadEndedWhenItWasLogged) {

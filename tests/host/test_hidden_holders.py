@@ -180,6 +180,19 @@ def test_no_host_is_good_after_a_loss_that_its_record_cannot_rule_out(plant: Pla
     wait_for(lambda: hosts_verdict(plant) == "good", 60, "end of the doubt")
 
 
+def test_a_guest_that_left_at_the_upgrade_is_no_lost_vm(plant: Plant, press: Device) -> None:
+    wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    (lock := plant.regions / "daemon.lock").unlink()
+    wait_for(lambda: lock.exists() and lock.stat().st_size > BARE_RECORD, 20, "new record")
+    plant.kill(plant.daemon)
+    timescale = plant.regions / "timescale"
+    os.truncate(timescale, timescale.stat().st_size - 8)  # Release 0.6.0 wrote a shorter one.
+    press.path.unlink()
+    start_daemon_that_cannot_search(plant)
+    plant.boot("steady")
+    wait_for(lambda: hosts_verdict(plant) == "good", 30, "good moment")
+
+
 @pytest.mark.parametrize("asks", [
     True, pytest.param(False, marks=known_bug("ended-vm-keeps-its-host-unknown"))])
 def test_the_doubt_ends_with_the_vm_once_root_asks_for_the_status(plant: Plant, press: Device,
