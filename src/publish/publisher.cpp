@@ -90,17 +90,17 @@ void Publisher::replace(PageOwner::Found& found) {
 // What may have come before the `next` files. With `traced`, the clock's folder shows that something did.
 // False if the region and the state folder deny it.
 bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
-  const bool boots = !traced && owner_.is_in_a_new_container(next);
-  if (boots) Bequest::in(next).write({});
+  is_new_container_ = !traced && owner_.is_in_a_new_container(next);
+  if (is_new_container_) Bequest::in(next).write({});
   std::optional<bool> recalled = owner_.recalls_a_time(next);
   if (!traced && recalled != true && owner_.may_have_an_earlier_region()) recalled = true;
-  had_time_ = !boots && (traced || recalled.value_or(true));
+  had_time_ = traced || recalled.value_or(true);
   presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false && next.claim().boot == 0;
   if (!is_watched && old_pages_.survivors().are_possible(next, had_time_ && owner_.had_applications(next),
                                                          recalled.value_or(false)))
     old_pages_.watch({});
-  return !boots && recalled.value_or(true);
+  return recalled.value_or(true);
 }
 
 // An answer counts however late it is, until the clock has been set.
@@ -143,7 +143,7 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const records::Dated& date = view.marked;
   const std::uint64_t consented = next->host_status().consented_timescale.load();
   const bool binds = date.timescale != 0 && (consented == 0 || consented == date.timescale);
-  if (had_time_ && !reach && binds && date.time >= view.host.time)
+  if (had_time_ && !is_new_container_ && !reach && binds && date.time >= view.host.time)
     reach = {date.time, date.timescale, date.timescale};
   if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),

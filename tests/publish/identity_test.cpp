@@ -100,6 +100,8 @@ TEST_F(Identity, ANewContainerUnderAnOldNameOwesNothingToTheOldClock) {
     rig.start_agent();
     EXPECT_EQ(rig.writer->current().ceiling == Status::kUnsynced, is_new && is_free);
   }
+  rig.set();
+  EXPECT_NE(rig.writer->current().epoch, Rig::kEpoch);
 }
 
 TEST_F(Identity, AReplacedVmclockIsFollowed) {
