@@ -41,11 +41,11 @@ The claim now also names the agent's container, by its PID namespace and the sta
 ## Narrowed again
 
 With the region lost too, the agent still took the first course, and a soak [met that](audit-misses-a-follower-after-a-lost-region.md). It now takes the second whenever the region or the state folder knows of this boot, unless [a witness](../who-has-a-region.md) shows that no application is left.
-In a container, that is also so if the clock is on a new file system. A loss that `daemon.lock` lists under the guest's name counts too, so no state folder is needed.
+In a container, that is also so if the clock is on a new file system. Root's agent searches the processes after any loss that `daemon.lock` lists under its name, and so needs no state folder.
 
-**Cost.** An agent without root, which is launched again after its region was deleted with no daemon running, [stays unknown](relaunch-stays-unknown.md).
+**Cost.** An agent without root, which is launched again on its old state folder after its region was deleted with no daemon running, is unknown until `PATH.old-*` is deleted. That history is the same as the loss. Delete `last-page` with the rest, or use `provision --remove`.
 
-**Still open** if the state folder is lost too, along with `daemon.lock`, or in a container whose agent cannot search. That is a first launch in every file, so the proof above holds.
+**Still open** if the state folder is lost too, along with `daemon.lock` or under an agent without root. That is a first launch in every file, so the proof above holds.
 Root could search at every first launch, but a crowd's boot would then be unknown for minutes. `test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good`, in tests/events/test_old_handles.py, has six cases, and this one is expected to fail.
 
 **Tests.** `test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good` has five kinds of loss, each with a restart of the agent.

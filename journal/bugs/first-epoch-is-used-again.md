@@ -2,13 +2,15 @@
 
 **Found by** the audit.
 
-**How it shows.** The page, `PATH.last`, the region and the state folder are all deleted while no agent runs, and for a process guest `daemon.lock` too. The next agent starts the boot's first epoch again. A new handle may then read below what an old one read under that id. In 0.4.0 the old handle fell too, by up to 31 s.
+**How it shows.** The page, `PATH.last`, the region and the state folder are all deleted while no agent runs. The next agent starts the boot's first epoch again. A new handle may then read below what an old one read under that id. In 0.4.0 the old handle fell too, by up to 31 s.
 
 **Cause, and why it stays open.** The agent sees just what it sees at a boot. At a boot it must use the timescale's own id, since the guests of one host compare times by it. A random id would end that for every guest.
 
 **What was closed.** The old handle stands at its mark, in a private epoch, until the new clock has passed it. The agent also writes `last-page` again within a second if it is deleted, so the losses must all fall in one outage.
 Our first proof overlooked `PATH.last`, which outlasted the page and was deleted unread. It now counts as a trace too. No other file of the agent's says whether the clock was set, and a further one could be deleted with the rest.
 
-A second reader saw that `daemon.lock` is a witness too, for a guest that is a process. If it says that a lost region of that name may be in use, the agent now draws its epoch's id. It gives the daemon up to 0.5 s to find that region free, so a plain relaunch keeps the timescale's id. A VM cannot read that file.
+**Tried, and undone.** For a guest that is a process, `daemon.lock` says whether a lost region of its name may be in use. Drawing the epoch's id in that case was [built](../../experiments/witnesses/draw-the-epoch.patch), and closed this bug on real programs.
+But a guest that is simply removed while the daemon is down leaves the same entry, and without root nothing ends it. A tester showed that every later guest of that name then had a drawn id, and could not compare times with its neighbours.
+That breaks a promise in plain use, to keep one after four losses at once.
 
-**Test.** `Order.SoDoesOneThatOutlivesEveryTraceOfItsPage` asserts the closed part, and expects the rest to fail. `Order.TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain` has the copy, and `test_a_lost_region_that_is_held_keeps_the_first_epoch_from_coming_back` the lock.
+**Test.** `Order.SoDoesOneThatOutlivesEveryTraceOfItsPage` asserts the closed part, and expects the rest to fail. `Order.TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain` has the copy.

@@ -72,9 +72,10 @@ bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
   if (is_over) {
     strays_ = search_.get();
     next_search_ = now + kLookAtLaunches;
-    if (doubts_the_record_ && !strays_.may_be_more && strays_.guests.empty() && regions::may_have_lost_a_vm(regions_))
-    spdlog::warn(
-        "a VM may have lost its region unseen; the host's audit is unknown until root's `mark --all`");
+    if (doubts_the_record_ && !strays_.may_be_more && strays_.guests.empty() &&
+        regions::may_have_lost_a_vm(regions_))
+      spdlog::warn(
+          "a VM may have lost its region unseen; the host's audit is unknown until root's `mark --all`");
   }
   if (!search_.valid() && now >= next_search_ && (strays_.may_be_more || !strays_.guests.empty()))
     search_ = start_search(regions_);

@@ -92,8 +92,7 @@ void Publisher::replace(PageOwner::Found& found) {
 bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
   is_new_container_ = !traced && owner_.is_in_a_new_container(next);
   if (is_new_container_) Bequest::in(next).write({});
-  std::optional<bool> recalled = owner_.recalls_a_time(next);
-  if (!traced && recalled != true && owner_.may_have_an_earlier_region()) recalled = true;
+  const std::optional<bool> recalled = owner_.recalls_a_time(next);
   had_time_ = traced || recalled.value_or(true);
   presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false && next.claim().boot == 0;

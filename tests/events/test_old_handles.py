@@ -77,6 +77,8 @@ def has_container():
     "", "region", "region daemon lock", "region state", "region daemon state",
     pytest.param("region daemon lock state", marks=known_bug("audit-misses-a-late-follower"))])
 def test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good(plant, things):
+    if "state" in things:
+        require(os.geteuid() == 0 and not has_container(), "a view of every process")
     plant.start_daemon()
     plant.boot("press")
     host = "press", *places_of(plant)[0]
@@ -288,24 +290,19 @@ def test_a_loss_that_no_daemon_saw_is_not_forgotten_while_another_guest_leaves(p
         assert wait_until_judged(guest.host) == ["old_page"]
 
 
-@pytest.mark.parametrize("is_held", [True, False])
-def test_a_lost_region_that_is_held_keeps_the_first_epoch_from_coming_back(plant: Plant,
-                                                                           is_held: bool) -> None:
+def test_a_guest_that_was_wholly_removed_in_an_outage_begins_as_a_new_one(plant: Plant) -> None:
     def epoch() -> int:
         return json.loads(cotime("now", "--clock", plant.folder / "clock", "--json").stdout)["epoch"]
 
     guest = Relaunched(plant)
     first = epoch()
-    plant.kill(guest.agent)
+    for process in guest.agent, guest.daemon:
+        plant.kill(process)
     shutil.rmtree(plant.folder / "guest")
-    with guest.region.open() as region:
-        if not is_held:
-            region.close()
-        guest.region.unlink()
-        wait_for(lambda: is_held or "guest_stopped" in str(plant.hosts_log()), 20, "line")
-        guest.relaunch_on_a_new_region()
-        assert wait_until_judged(guest.host) == ["old_page" if is_held else None]
-    assert (epoch() != first) == is_held
+    guest.relaunch_on_a_new_region()
+    guest.start_daemon()
+    good_moment(guest.host)
+    assert epoch() == first
 
 
 def test_a_new_container_needs_no_consent_to_be_behind_the_last(plant: Plant) -> None:
