@@ -90,7 +90,9 @@ void Publisher::replace(PageOwner::Found& found) {
 // What may have come before the `next` files. With `traced`, the clock's folder shows that something did.
 // False if the region and the state folder deny it.
 bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
-  is_new_container_ = !traced && owner_.is_in_a_new_container(next);
+  const std::uint64_t last = Bequest::in(next).read().value_or(Bequest{}).timescale;
+  const std::uint64_t hosts = view_of(next.notes.shared, {{0}}).host.timescale;
+  is_new_container_ = !traced && hosts != 0 && hosts != last && owner_.is_in_a_new_container(next);
   if (is_new_container_) Bequest::in(next).write({});
   const std::optional<bool> recalled = owner_.recalls_a_time(next);
   had_time_ = traced || recalled.value_or(true);

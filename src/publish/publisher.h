@@ -100,7 +100,7 @@ class Publisher {
   std::atomic<bool> handed_over_{false};
   std::atomic<bool> had_time_{false};
   bool has_lost_its_notes_ = false;
-  bool is_new_container_ = false;  // Its epoch is new, but may begin below the last one's time.
+  bool is_new_container_ = false;  // On another timescale, where it owes the last one nothing.
   ClockModel inherited_;
   std::uint64_t earlier_consent_ = 0;
 

@@ -90,15 +90,17 @@ TEST_F(Identity, NorIsOneWithTheSameInodeOnAnotherMount) {
 TEST_F(Identity, ANewContainerUnderAnOldNameOwesNothingToTheOldClock) {
   clock.reset();
   const platform::Mapping region(rig.sources.region, platform::Access::kWrite, records::kHostStatusOffset);
-  for (const auto& [is_new, is_free] : {std::pair{false, true}, {true, false}, {true, true}}) {
+  for (const auto& [is_new, is_free, has_moved] :
+       {std::tuple{true, true, false}, {false, true, true}, {true, false, true}, {true, true, true}}) {
     rig.mend();
     rig.writer.reset();
     rig.mark();
     for (const char* const suffix : {"", kCeilingSuffix, ".lock"}) fs::remove(beside(rig.page, suffix));
     if (is_new) ++region.as<records::Claim>(records::kClaimOffset).container;
     rig.sources.region_was_free = is_free;
+    if (has_moved) rig.host_status().serve(++rig.timescale, records::HostStatus::kUnknownReference);
     rig.start_agent();
-    EXPECT_EQ(rig.writer->current().ceiling == Status::kUnsynced, is_new && is_free);
+    EXPECT_EQ(rig.writer->current().ceiling == Status::kUnsynced, is_new && is_free && has_moved);
   }
   rig.set();
   EXPECT_NE(rig.writer->current().epoch, Rig::kEpoch);
