@@ -44,4 +44,5 @@ We read src/host/source_dialogues.cpp and the feed's sample against Debian's lin
 | The ingress time is 0 after a step or a new master, and moves with each Sync even while the clock runs free | clock.c. So a step shows as `lost` until the next Sync |
 | A question with no boundary hops is not forwarded, and one of another domain or transport is ignored | clock.c and port.c |
 | The codes of the two commands, and the places of state, mode, reach, stratum, leap and both offsets | candm.h and cmdmon.c |
+| The frequency is the fourth number after the reference time | candm.h. Its sign was checked against the real chronyd, as it steered a stand-in kernel |
 | A sample of another size or magic is dropped | refclock_sock.c |
