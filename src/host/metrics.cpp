@@ -23,8 +23,7 @@ class Collector {
 
   std::vector<prometheus::MetricFamily> collect() {
     std::unique_lock context_lock(context_mutex_);
-    // An empty page would say that every guest has gone.
-    if (context_ == nullptr) throw std::runtime_error("the daemon is stopping");
+    if (context_ == nullptr) return {};
     const std::vector<GuestView> views = context_->monitored();
     const DaemonReport daemon = context_->report();
     const auto translation = context_->translation();

@@ -1,7 +1,5 @@
 // The program's waits for descriptors. The kernel's clock may change its rate while a timer's bell is far
 // off, so the thread that serves the timer comes up now and then to set it again.
-#include <sys/syscall.h>
-
 #include <cstring>
 
 #include "base/blocked_signals.h"
@@ -38,7 +36,7 @@ int in_stages(std::int64_t timeout, const sigset_t* mask, Wait wait) {
     const std::int64_t span = std::min(stage, rest);
     const timespec limit = to_timespec(Nanos{span});
     const int ready = wait(span != kForever ? &limit : nullptr, mask != nullptr ? mask : &blocked.usual());
-    if (ready != 0 || kernel_now() >= end) return ready;
+    if (ready != 0 || span == rest) return ready;
   }
 }
 
@@ -48,50 +46,29 @@ int poll_in_stages(pollfd* files, nfds_t count, std::int64_t timeout, const sigs
   });
 }
 
-// It sleeps by polling the set itself. epoll_pwait() takes only whole ms, and fails if it lets in a signal
-// that the program ignores.
 int epoll_in_stages(int set, epoll_event* events, int most, std::int64_t timeout, const sigset_t* mask) {
-  const auto take = [&](int milliseconds, const sigset_t* admitted) {
-    return COTIME_NEXT(epoll_pwait)(set, events, most, milliseconds, admitted);
-  };
-  if (const int ready = take(0, nullptr)) return ready;
   return in_stages(timeout, mask, [&](const timespec* span, const sigset_t* admitted) {
-    pollfd itself{set, POLLIN, 0};
-    const int ready = COTIME_NEXT(ppoll)(&itself, 1, span, admitted);
-    if (ready < 0 && errno == EINVAL) return take(1, admitted);  // A sandbox's limit on files may be 0.
-    return ready > 0 ? take(0, nullptr) : ready;
+    const auto whole =
+        static_cast<int>(span != nullptr ? (from_timespec(span) + kMillisecond - 1) / kMillisecond : -1);
+    return COTIME_NEXT(epoll_pwait)(set, events, most, whole, admitted);
   });
 }
 
-std::size_t words_in_set(int count) { return (count + NFDBITS - 1) / NFDBITS; }
-
-// No select() leaves a set as it was. But stages change the signal mask, which is as long as a word.
-bool can_copy(const fd_set* set, int count) {
-  const auto is_bad = [](const fd_mask* word) {
-    return is_unreadable(
-        word, [&] { return COTIME_NEXT(syscall)(SYS_rt_sigprocmask, -1, word, nullptr, sizeof *word); });
-  };
-  return set == nullptr || (!is_bad(set->fds_bits) && !is_bad(set->fds_bits + words_in_set(count) - 1));
-}
-
-bool select_takes_stages(int count, std::array<fd_set*, 3> sets, std::int64_t timeout) {
-  return count > 0 && count <= FD_SETSIZE && takes_stages(timeout) &&
-         std::ranges::all_of(sets, [&](const fd_set* set) { return can_copy(set, count); });
+bool select_takes_stages(int count, std::int64_t timeout) {
+  return count > 0 && count <= FD_SETSIZE && takes_stages(timeout);
 }
 
 // A stage that times out clears the sets.
 int select_in_stages(int count, std::array<fd_set*, 3> sets, std::int64_t timeout, const sigset_t* mask) {
-  const std::size_t size = words_in_set(count) * sizeof(fd_mask);
+  const std::size_t size = (count + NFDBITS - 1) / NFDBITS * sizeof(fd_mask);
   std::array<fd_set, 3> asked{};
   for (std::size_t each = 0; each < sets.size(); ++each) {
     if (sets[each] != nullptr) std::memcpy(&asked[each], sets[each], size);
   }
-  bool cleared = false;
   return in_stages(timeout, mask, [&](const timespec* span, const sigset_t* admitted) {
     for (std::size_t each = 0; each < sets.size(); ++each) {
-      if (cleared && sets[each] != nullptr) std::memcpy(sets[each], &asked[each], size);
+      if (sets[each] != nullptr) std::memcpy(sets[each], &asked[each], size);
     }
-    cleared = true;
     return COTIME_NEXT(pselect)(count, sets[0], sets[1], sets[2], span, admitted);
   });
 }
@@ -141,16 +118,17 @@ COTIME_REPLACES int epoll_pwait(int set, epoll_event* events, int most, int mill
 
 COTIME_REPLACES int epoll_pwait2(int set, epoll_event* events, int most, const timespec* span,
                                  const sigset_t* mask) {
-  const auto wait = [&](int room) { return COTIME_NEXT(epoll_pwait2)(set, events, room, span, mask); };
-  if (span != nullptr && is_unreadable(span, [&] { return wait(0); })) return wait(most);
+  const auto wait = [&](const timespec* stage, const sigset_t* admitted) {
+    return COTIME_NEXT(epoll_pwait2)(set, events, most, stage, admitted);
+  };
   const std::int64_t timeout = from_timespec(span);
-  return takes_stages(timeout) ? epoll_in_stages(set, events, most, timeout, mask) : wait(most);
+  return takes_stages(timeout) ? in_stages(timeout, mask, wait) : wait(span, mask);
 }
 
 COTIME_REPLACES int pselect(int count, fd_set* readable, fd_set* writable, fd_set* odd, const timespec* span,
                             const sigset_t* mask) {
   const std::int64_t timeout = from_timespec(span);
-  return select_takes_stages(count, {readable, writable, odd}, timeout)
+  return select_takes_stages(count, timeout)
              ? select_in_stages(count, {readable, writable, odd}, timeout, mask)
              : COTIME_NEXT(pselect)(count, readable, writable, odd, span, mask);
 }
@@ -160,8 +138,7 @@ COTIME_REPLACES int select(int count, fd_set* readable, fd_set* writable, fd_set
                             ? timespec{left->tv_sec, std::clamp<long>(left->tv_usec, -1, 1'000'000) * 1000}
                             : timespec{};
   const std::int64_t timeout = from_timespec(left != nullptr ? &span : nullptr);
-  if (!select_takes_stages(count, {readable, writable, odd}, timeout))
-    return COTIME_NEXT(select)(count, readable, writable, odd, left);
+  if (!select_takes_stages(count, timeout)) return COTIME_NEXT(select)(count, readable, writable, odd, left);
   const std::int64_t end = kernel_now() + timeout;
   const int ready = select_in_stages(count, {readable, writable, odd}, timeout, nullptr);
   const timespec rest = to_timespec(Nanos{std::max<std::int64_t>(end - kernel_now(), 0)});

@@ -40,7 +40,6 @@ constexpr auto kPassedOn = std::to_array<std::string_view>({"__poll_chk",
                                                             "fcntl64",
                                                             "poll",
                                                             "ppoll",
-                                                            "preadv64v2",
                                                             "pselect",
                                                             "pthread_clockjoin_np",
                                                             "pthread_cond_clockwait",
@@ -83,14 +82,6 @@ class KeptErrno {
 inline int with_errno(int failure) {
   if (failure != 0) errno = failure;
   return failure != 0 ? -1 : 0;
-}
-
-// Whether the kernel cannot read what the program points to, so that we may not either. `probe` makes the
-// program's own kind of call, which any seccomp filter of its allows, with another argument that is refused.
-template <class Probe>
-[[nodiscard]] bool is_unreadable(const void* given, Probe probe) {
-  const KeptErrno kept;
-  return given == nullptr || (probe() == -1 && errno == EFAULT);
 }
 
 }  // namespace cotime::run

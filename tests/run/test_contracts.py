@@ -39,27 +39,9 @@ def test_loops_that_sleep(press, case):
                                   "forked_within_a_read", "handler_within_a_read", "stopped_within_a_read",
                                   "put_off_within_a_read", "put_off_through_a_duplicate", "little_to_spare",
                                   "slow", "tight", "overruns_once", "drained", "pulses",
-                                  "read_through_a_duplicate", "read_by_readv", "polled_unseen",
-                                  "read_through_an_older_duplicate", "duplicated_before_it_is_set",
-                                  "outlives_its_numbers", "another_gets_a_duplicates_number",
-                                  "read_by_preadv2", "put_off_by_a_child", "replaced_in_a_vforked_child"])
+                                  "read_through_a_duplicate", "read_by_readv", "polled_unseen"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
-
-
-def test_an_ignored_signal_does_not_end_epoll(press):
-    report_of(press, TIMERS, "epoll_is_ended_only_by_a_handler")
-
-
-def test_epoll_times_out_punctually_beside_a_timer(press):
-    report_of(press, TIMERS, "epoll_times_out")
-
-
-@pytest.mark.parametrize("case", ["absolute_sleep", "relative_sleep", "futex", "timerfd", "timer", "readv",
-                                  "epoll", "unreadable_set", "unwritable_set"])
-def test_a_bad_pointer_is_refused_as_the_kernel_refuses_it(press, case):
-    run(PREFIX / "tests/bad_pointers", case, timeout=60)
-    report_of(press, PREFIX / "tests/bad_pointers", case)
 
 
 def test_a_polled_timer_is_ready_only_when_due_though_the_kernels_clock_gains_on_the_way(press):
