@@ -530,31 +530,32 @@ TEST_F(CycleInALoop, GivesANewEdgeAfterASignal) {
   EXPECT_EQ(::epoll_wait(poller.get(), &event, 1, 10'000), 1);
 }
 
-TEST(CycleAtBoot, GivesALoopTheTickThatFellBetweenTwoGlances) {
+// The clock is first set just before a tick. The loop is away for longer.
+void expect_the_tick_between_glances(Nanos period, Nanos away,
+                                     int (*come_back)(const OpenCycle&, cotime_tick&)) {
   Rig rig;
   const Handle clock = rig.open();
-  const OpenCycle cycle = open_cycle(clock, 1h, 0h, 1us);
+  const OpenCycle cycle = open_cycle(clock, period, 0h, 1us);
   ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
   cotime_tick tick{};
   ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
   rig.set(HostTime{10h - 20ms});
-  rig.advance(100ms);
-  EXPECT_EQ(cotime_cycle_wait(cycle.get(), &tick), COTIME_LATE);
+  rig.advance(away);
+  EXPECT_EQ(come_back(cycle, tick), COTIME_LATE);
   EXPECT_EQ(Nanos{tick.deadline_ns}, 10h);
 }
 
+TEST(CycleAtBoot, GivesALoopTheTickThatFellBetweenTwoGlances) {
+  expect_the_tick_between_glances(1h, 100ms, [](const OpenCycle& cycle, cotime_tick& tick) {
+    return cotime_cycle_wait(cycle.get(), &tick);
+  });
+}
+
 TEST(CycleAtBoot, AndSoToAFasterLoop) {
-  Rig rig;
-  const Handle clock = rig.open();
-  const OpenCycle cycle = open_cycle(clock, 50ms, 0h, 1us);
-  ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
-  cotime_tick tick{};
-  ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
-  rig.set(HostTime{10h - 20ms});
-  rig.advance(50ms);
-  step_or_sleep(cycle, tick);
-  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_LATE);
-  EXPECT_EQ(Nanos{tick.deadline_ns}, 10h);
+  expect_the_tick_between_glances(50ms, 50ms, [](const OpenCycle& cycle, cotime_tick& tick) {
+    step_or_sleep(cycle, tick);
+    return step_or_sleep(cycle, tick);
+  });
 }
 
 TEST_F(CycleInALoop, GetsATickFromBetweenTwoGlancesThoughTheEpochHasChanged) {
