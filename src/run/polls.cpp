@@ -1,5 +1,8 @@
 // The program's waits for descriptors. The kernel's clock may change its rate while a timer's bell is far
 // off, so the thread that serves the timer comes up now and then to set it again.
+#include <sys/syscall.h>
+
+#include <climits>
 #include <cstring>
 
 #include "base/blocked_signals.h"
@@ -36,7 +39,7 @@ int in_stages(std::int64_t timeout, const sigset_t* mask, Wait wait) {
     const std::int64_t span = std::min(stage, rest);
     const timespec limit = to_timespec(Nanos{span});
     const int ready = wait(span != kForever ? &limit : nullptr, mask != nullptr ? mask : &blocked.usual());
-    if (ready != 0 || span == rest) return ready;
+    if (ready != 0 || kernel_now() >= end) return ready;
   }
 }
 
@@ -46,29 +49,46 @@ int poll_in_stages(pollfd* files, nfds_t count, std::int64_t timeout, const sigs
   });
 }
 
+// Its time-out is in whole ms, so the last fraction of one is spent in polling the set itself.
 int epoll_in_stages(int set, epoll_event* events, int most, std::int64_t timeout, const sigset_t* mask) {
   return in_stages(timeout, mask, [&](const timespec* span, const sigset_t* admitted) {
-    const auto whole =
-        static_cast<int>(span != nullptr ? (from_timespec(span) + kMillisecond - 1) / kMillisecond : -1);
+    const auto whole = static_cast<int>(
+        span != nullptr ? std::min<std::int64_t>(from_timespec(span) / kMillisecond, INT_MAX) : -1);
+    pollfd itself{set, POLLIN, 0};
+    if (whole == 0 && COTIME_NEXT(ppoll)(&itself, 1, span, admitted) < 0 && errno == EINTR) return -1;
     return COTIME_NEXT(epoll_pwait)(set, events, most, whole, admitted);
   });
 }
 
-bool select_takes_stages(int count, std::int64_t timeout) {
-  return count > 0 && count <= FD_SETSIZE && takes_stages(timeout);
+std::size_t words_in_set(int count) { return (count + NFDBITS - 1) / NFDBITS; }
+
+// No select() leaves a set as it was. But stages change the signal mask, which is as long as a word.
+bool can_copy(const fd_set* set, int count) {
+  const auto is_bad = [](const fd_mask* word) {
+    return is_unreadable(
+        word, [&] { return COTIME_NEXT(syscall)(SYS_rt_sigprocmask, -1, word, nullptr, sizeof *word); });
+  };
+  return set == nullptr || (!is_bad(set->fds_bits) && !is_bad(set->fds_bits + words_in_set(count) - 1));
+}
+
+bool select_takes_stages(int count, std::array<fd_set*, 3> sets, std::int64_t timeout) {
+  return count > 0 && count <= FD_SETSIZE && takes_stages(timeout) &&
+         std::ranges::all_of(sets, [&](const fd_set* set) { return can_copy(set, count); });
 }
 
 // A stage that times out clears the sets.
 int select_in_stages(int count, std::array<fd_set*, 3> sets, std::int64_t timeout, const sigset_t* mask) {
-  const std::size_t size = (count + NFDBITS - 1) / NFDBITS * sizeof(fd_mask);
+  const std::size_t size = words_in_set(count) * sizeof(fd_mask);
   std::array<fd_set, 3> asked{};
   for (std::size_t each = 0; each < sets.size(); ++each) {
     if (sets[each] != nullptr) std::memcpy(&asked[each], sets[each], size);
   }
+  bool cleared = false;
   return in_stages(timeout, mask, [&](const timespec* span, const sigset_t* admitted) {
     for (std::size_t each = 0; each < sets.size(); ++each) {
-      if (sets[each] != nullptr) std::memcpy(sets[each], &asked[each], size);
+      if (cleared && sets[each] != nullptr) std::memcpy(sets[each], &asked[each], size);
     }
+    cleared = true;
     return COTIME_NEXT(pselect)(count, sets[0], sets[1], sets[2], span, admitted);
   });
 }
@@ -121,6 +141,8 @@ COTIME_REPLACES int epoll_pwait2(int set, epoll_event* events, int most, const t
   const auto wait = [&](const timespec* stage, const sigset_t* admitted) {
     return COTIME_NEXT(epoll_pwait2)(set, events, most, stage, admitted);
   };
+  const auto with_no_room = [&] { return COTIME_NEXT(epoll_pwait2)(set, events, 0, span, nullptr); };
+  if (span != nullptr && is_unreadable(span, with_no_room)) return wait(span, mask);
   const std::int64_t timeout = from_timespec(span);
   return takes_stages(timeout) ? in_stages(timeout, mask, wait) : wait(span, mask);
 }
@@ -128,7 +150,7 @@ COTIME_REPLACES int epoll_pwait2(int set, epoll_event* events, int most, const t
 COTIME_REPLACES int pselect(int count, fd_set* readable, fd_set* writable, fd_set* odd, const timespec* span,
                             const sigset_t* mask) {
   const std::int64_t timeout = from_timespec(span);
-  return select_takes_stages(count, timeout)
+  return select_takes_stages(count, {readable, writable, odd}, timeout)
              ? select_in_stages(count, {readable, writable, odd}, timeout, mask)
              : COTIME_NEXT(pselect)(count, readable, writable, odd, span, mask);
 }
@@ -138,7 +160,8 @@ COTIME_REPLACES int select(int count, fd_set* readable, fd_set* writable, fd_set
                             ? timespec{left->tv_sec, std::clamp<long>(left->tv_usec, -1, 1'000'000) * 1000}
                             : timespec{};
   const std::int64_t timeout = from_timespec(left != nullptr ? &span : nullptr);
-  if (!select_takes_stages(count, timeout)) return COTIME_NEXT(select)(count, readable, writable, odd, left);
+  if (!select_takes_stages(count, {readable, writable, odd}, timeout))
+    return COTIME_NEXT(select)(count, readable, writable, odd, left);
   const std::int64_t end = kernel_now() + timeout;
   const int ready = select_in_stages(count, {readable, writable, odd}, timeout, nullptr);
   const timespec rest = to_timespec(Nanos{std::max<std::int64_t>(end - kernel_now(), 0)});

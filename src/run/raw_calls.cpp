@@ -79,6 +79,11 @@ class RawCall {
   }
 
   long wait(clockid_t clock, std::size_t deadline) {
+    const auto with_no_bits = [&] {
+      return COTIME_NEXT(syscall)(SYS_futex, this, FUTEX_WAIT_BITSET_PRIVATE, 0, words_[deadline], nullptr,
+                                  0);
+    };
+    if (!is_moved(clock) || is_unreadable(pointer<timespec>(deadline), with_no_bits)) return pass_on();
     long result = 0;
     wait_until(clock, pointer<timespec>(deadline), [&](const timespec* due) {
       words_[deadline] = std::bit_cast<long>(due);

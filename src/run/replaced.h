@@ -84,6 +84,14 @@ inline int with_errno(int failure) {
   return failure != 0 ? -1 : 0;
 }
 
+// Whether the kernel cannot read what the program points to, so that we may not either. `probe` makes the
+// program's own kind of call, which any seccomp filter of its allows, with another argument that is refused.
+template <class Probe>
+[[nodiscard]] bool is_unreadable(const void* given, Probe probe) {
+  const KeptErrno kept;
+  return given == nullptr || (probe() == -1 && errno == EFAULT);
+}
+
 }  // namespace cotime::run
 
 #pragma GCC diagnostic ignored "-Wignored-attributes"  // Those of the C library's declarations.

@@ -1,6 +1,8 @@
 // The program's sleeps.
 #include "run/sleeps.h"
 
+#include <sys/syscall.h>
+
 #include <utility>
 
 #include "base/kernel_clocks.h"
@@ -109,9 +111,15 @@ class Sleeper {
 
 constinit thread_local Sleeper sleeper;
 
+bool is_unreadable_time(const timespec* time) {
+  constexpr clockid_t kOwnCpuTime = -2;  // No thread can sleep on it.
+  return is_unreadable(
+      time, [&] { return COTIME_NEXT(syscall)(SYS_clock_nanosleep, kOwnCpuTime, 0, time, nullptr); });
+}
+
 int sleep_for(clockid_t clock, const timespec* span, timespec* left) {
   const clockid_t measure = clock == CLOCK_REALTIME ? CLOCK_MONOTONIC : clock;  // As the kernel has it.
-  const auto length = is_moved(measure) ? plain_time(span) : std::nullopt;
+  const auto length = is_moved(measure) && !is_unreadable_time(span) ? plain_time(span) : std::nullopt;
   const std::int64_t end = length ? program_now(measure) + *length : 0;
   int failure = COTIME_NEXT(clock_nanosleep)(clock, 0, span, left);
   while (length && failure == 0) {
@@ -131,7 +139,9 @@ void note_expiry(const Tick& expiry, bool waited) { sleeper.note(expiry, waited)
 
 COTIME_REPLACES int clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
   if ((flags & TIMER_ABSTIME) == 0) return sleep_for(clock, time, left);
-  const auto deadline = clock == CLOCK_MONOTONIC && is_moved(clock) ? plain_time(time) : std::nullopt;
+  if (!is_moved(clock) || is_unreadable_time(time))
+    return COTIME_NEXT(clock_nanosleep)(clock, flags, time, left);
+  const auto deadline = clock == CLOCK_MONOTONIC ? plain_time(time) : std::nullopt;
   return deadline ? sleeper.sleep_to(*deadline) : sleep_until(clock, time);
 }
 

@@ -8,6 +8,7 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "base/blocked_signals.h"
 #include "clock/tracker.h"
@@ -150,8 +151,9 @@ std::optional<Timer::Setting> Timer::set_kernels(int file, int flags, itimerspec
   Setting result{INT64_MAX, given != 0 ? plain_time(&setting.it_interval).value_or(0) : 0};
   if (given != 0) {
     const auto ahead = !absolute ? 0 : moved_clock_ahead([&](itimerspec& probe) {
-      return COTIME_NEXT(timerfd_settime)(file, flags, &probe, std::exchange(old, nullptr)) == 0 &&
-             COTIME_NEXT(timerfd_gettime)(file, &probe) == 0;
+      if (COTIME_NEXT(timerfd_settime)(file, flags, &probe, old) != 0) return false;
+      old = nullptr;
+      return COTIME_NEXT(timerfd_gettime)(file, &probe) == 0;
     });
     result.first = !ahead ? 0 : absolute ? given - *ahead : program_now(CLOCK_MONOTONIC) + given;
     if (ahead)

@@ -2,13 +2,15 @@
 // moved.
 #pragma once
 
+#include <sys/syscall.h>
+
 #include <cstdint>
 #include <ctime>
 #include <optional>
-#include <utility>
 
 #include "base/kernel_clocks.h"
 #include "run/program_clock.h"
+#include "run/replaced.h"
 #include "run/session.h"
 
 namespace cotime::run {
@@ -55,17 +57,30 @@ template <class SetAndGet>
   return std::max<std::int64_t>(drift_over(time - program_now(CLOCK_MONOTONIC)), 0);
 }
 
+// The kernel makes a setting even if it cannot store the old one. `set` takes the place for that.
+template <class Set>
+int set_regardless(itimerspec* old, Set set) {
+  if (set(old) == 0) return 0;
+  return errno == EFAULT && set(nullptr) == 0 ? with_errno(EFAULT) : -1;
+}
+
 // As timer_settime() does. `set` and `get` are the kernel's calls for that timer.
 template <class Set, class Get>
 int set_signal_timer(int flags, const itimerspec* setting, itimerspec* old, Set set, Get get) {
-  const bool absolute = (flags & TIMER_ABSTIME) != 0 && setting != nullptr && ledger() != nullptr;
-  const std::int64_t first = absolute ? first_expiry(*setting) : 0;
+  const auto with_no_timer = [&] {
+    return COTIME_NEXT(syscall)(SYS_timer_settime, -1, flags, setting, nullptr);
+  };
+  const bool absolute = (flags & TIMER_ABSTIME) != 0 && ledger() != nullptr;
+  const std::int64_t first = absolute && !is_unreadable(setting, with_no_timer) ? first_expiry(*setting) : 0;
   if (first == 0) return set(setting, old);
   itimerspec translated = *setting;  // `old` may be the same object.
-  const auto ahead = moved_clock_ahead(
-      [&](itimerspec& probe) { return set(&probe, std::exchange(old, nullptr)) == 0 && get(&probe) == 0; });
-  if (ahead) translated.it_value = for_kernel(first + slack_until(first - *ahead));
-  return set(&translated, old);
+  return set_regardless(old, [&](itimerspec* former) {
+    bool probed = false;
+    const auto ahead = moved_clock_ahead(
+        [&](itimerspec& probe) { return probed = set(&probe, former) == 0 && get(&probe) == 0; });
+    if (ahead) translated.it_value = for_kernel(first + slack_until(first - *ahead));
+    return probed || errno != EFAULT ? set(&translated, nullptr) : -1;
+  });
 }
 
 }  // namespace cotime::run

@@ -17,9 +17,11 @@ COTIME_REPLACES int timerfd_create(int clock, int flags) noexcept {
 
 COTIME_REPLACES int timerfd_settime(int file, int flags, const itimerspec* setting,
                                     itimerspec* old) noexcept {
-  if (ledger() == nullptr || setting == nullptr)
+  const auto with_no_timer = [&] { return COTIME_NEXT(timerfd_settime)(-1, flags, setting, nullptr); };
+  if (ledger() == nullptr || is_unreadable(setting, with_no_timer))
     return COTIME_NEXT(timerfd_settime)(file, flags, setting, old);
-  return Timer::set(file, flags, *setting, old);
+  return set_regardless(
+      old, [&, given = *setting](itimerspec* former) { return Timer::set(file, flags, given, former); });
 }
 
 COTIME_REPLACES int timerfd_gettime(int file, itimerspec* setting) noexcept {

@@ -1,4 +1,4 @@
-foreach(program IN ITEMS drawn periodic other_waits sleep_cases timer_cases)
+foreach(program IN ITEMS bad_pointers drawn periodic other_waits sleep_cases timer_cases)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE cotime_base Threads::Threads)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -44,6 +44,17 @@ def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
 
 
+def test_epoll_times_out_punctually_beside_a_timer(press):
+    report_of(press, TIMERS, "epoll_times_out")
+
+
+@pytest.mark.parametrize("case", ["absolute_sleep", "relative_sleep", "futex", "timerfd", "timer", "readv",
+                                  "epoll", "unreadable_set", "unwritable_set"])
+def test_a_bad_pointer_is_refused_as_the_kernel_refuses_it(press, case):
+    run(PREFIX / "tests/bad_pointers", case, timeout=60)
+    report_of(press, PREFIX / "tests/bad_pointers", case)
+
+
 def test_a_polled_timer_is_ready_only_when_due_though_the_kernels_clock_gains_on_the_way(press):
     run(*under_run(press, "--period=1ms", "--max-error=0", PREFIX / "tests/other_waits", "-5", "poll"),
         timeout=60)

@@ -1,6 +1,7 @@
 // timer_cases CASE: programs with periodic timerfds. See plain.h.
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -216,6 +217,26 @@ void read_by_readv() {
   });
 }
 
+// The timer's bell is set again within each wait, which leaves it 0.2 ms over whole ones. poll() shows how
+// late this machine wakes a thread.
+void epoll_times_out() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  const int set = ::epoll_create1(0);
+  epoll_event event{};
+  std::array shortest{Nanos::max(), Nanos::max()};
+  for (int round = 0; round < 100; ++round) {
+    set_timer(timer, kPeriod, kPeriod);
+    const Nanos before = now();
+    beneath::after_setting = [before] {
+      while ((now() - before) % 1ms < 800us) continue;
+    };
+    require((round % 2 == 0 ? ::epoll_wait(set, &event, 1, 17) : ::poll(nullptr, 0, 17)) == 0, "no time-out");
+    shortest[round % 2] = std::min(shortest[round % 2], now() - before);
+  }
+  require(shortest[0] >= 17ms, "a time-out came early");
+  require(shortest[0] < shortest[1] + 500us, "every time-out came late");
+}
+
 void slow() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
   const Nanos first = now() + 100ms;
@@ -252,6 +273,7 @@ int main(int /*argc*/, char** argv) {
                          {"put_off_through_a_duplicate", put_off_through_a_duplicate},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
+                         {"epoll_times_out", epoll_times_out},
                          {"read_through_an_older_duplicate", read_through_an_older_duplicate},
                          {"polled_unseen", polled_unseen},
                          {"read_by_readv", read_by_readv},
