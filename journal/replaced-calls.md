@@ -16,6 +16,8 @@ We weighed waiting in `cotime_wait_until` instead, as a sleep does. That cannot 
 A slow timer used to ring early by 500 ppm of its period. The command now measures the drift, and the bell allows for just that. A blocking read also looks again half-way.
 So does [a thread that polls it](bugs/run-polled-timer-is-ready-too-soon.md).
 
+A timer is known by [an identity](bugs/run-timer-is-early-through-a-duplicate.md) that all its duplicates share.
+
 ## Why there is still a lock
 
 | option | outcome |

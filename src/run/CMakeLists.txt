@@ -6,8 +6,8 @@ target_compile_options(cotime_run PRIVATE -mcx16)
 # The command looks for it in a folder beside libcotime. It has that library and the C++ runtime inside it, and
 # hidden, so that it takes the place of none that the program brings.
 add_library(cotime-run MODULE aim.cpp loop.cpp polls.cpp program_clock.cpp raw_calls.cpp replaced.cpp session.cpp
-                              sleeps.cpp timed_waits.cpp timer.cpp timers.cpp trust.cpp unwinding.cpp
-                              $<TARGET_OBJECTS:cotime>)
+                              sleeps.cpp timed_waits.cpp timer.cpp timer_identity.cpp timers.cpp trust.cpp
+                              unwinding.cpp $<TARGET_OBJECTS:cotime>)
 target_link_libraries(cotime-run PRIVATE cotime_run ${CMAKE_DL_LIBS})
 # Fortified headers would define read() themselves. A preloaded library's thread-local storage is always static.
 target_compile_options(cotime-run PRIVATE -U_FORTIFY_SOURCE -ftls-model=initial-exec)

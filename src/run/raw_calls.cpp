@@ -48,8 +48,20 @@ class RawCall {
       case SYS_nanosleep:
         return uncancelled([&] { return ::nanosleep(pointer<timespec>(0), pointer<timespec>(1)); });
       case SYS_read:
-        if (Timer::find(number(0)) == nullptr) return pass_on();
-        return uncancelled([&] { return ::read(number(0), pointer<void>(1), words_[2]); });
+        return read([&] { return ::read(number(0), pointer<void>(1), words_[2]); });
+      case SYS_readv:
+        return read([&] { return ::readv(number(0), pointer<iovec>(1), number(2)); });
+      case SYS_preadv2:
+        return read([&] { return ::preadv2(number(0), pointer<iovec>(1), number(2), words_[3], number(5)); });
+      case SYS_fcntl:
+        if (number(1) != F_DUPFD && number(1) != F_DUPFD_CLOEXEC) return pass_on();
+        [[fallthrough]];
+      case SYS_dup:
+      case SYS_dup2:
+      case SYS_dup3:
+        return Timer::note_duplicate(number(0), static_cast<int>(pass_on()));
+      case SYS_timerfd_create:
+        return ::timerfd_create(number(0), number(1));
       case SYS_timerfd_settime:
         return ::timerfd_settime(number(0), number(1), pointer<itimerspec>(2), pointer<itimerspec>(3));
       case SYS_timerfd_gettime:
@@ -105,6 +117,11 @@ class RawCall {
         number(1), pointer<itimerspec>(2), pointer<itimerspec>(3),
         [&](const itimerspec* value, itimerspec* former) { return call(number_, words_[1], value, former); },
         [&](itimerspec* value) { return call(SYS_timer_gettime, value); });
+  }
+
+  template <class Call>
+  [[nodiscard]] long read(Call call) const {
+    return Timer::find(number(0)) != nullptr ? uncancelled(call) : pass_on();
   }
 
   // syscall() is no cancellation point.

@@ -42,7 +42,14 @@ constinit std::atomic<bool> any_timer;
 // A page to itself, which is all zeros in a forked child.
 alignas(4096) constinit std::array<std::atomic<pid_t>, 4096 / sizeof(pid_t)> holders;
 
-bool blocks(int file) { return (::fcntl(file, F_GETFL) & O_NONBLOCK) == 0; }
+// Calls `copy` with each piece of the count, its place among the parts, and its size.
+template <class Copy>
+void for_each_piece(std::uint64_t& count, const iovec* parts, Copy copy) {
+  for (std::size_t done = 0; done < sizeof count; done += parts++->iov_len) {
+    if (const std::size_t size = std::min(parts->iov_len, sizeof count - done))
+      copy(reinterpret_cast<char*>(&count) + done, parts->iov_base, size);
+  }
+}
 
 std::int64_t time_not_working() { return kernel_now() - read_clock(CLOCK_THREAD_CPUTIME_ID).count(); }
 
@@ -94,55 +101,85 @@ struct Timer::Setting {
   std::int64_t period;
 };
 
+bool Timer::Read::blocks() const {
+  return (flags & RWF_NOWAIT) == 0 && (::fcntl(file, F_GETFL) & O_NONBLOCK) == 0;
+}
+
+bool Timer::has_number(int file) const {
+  const Identity identity = identity_of(file);
+  return identity != Identity::kUnknown ? identity_ == identity : file_ == file;
+}
+
 Timer* Timer::find(int file) {
   if (!any_timer || file < 0) return nullptr;
-  auto* const found = std::ranges::find(timers, file, [](const Timer& timer) { return timer.file_.load(); });
+  auto* const found =
+      std::ranges::find_if(timers, [&](const Timer& timer) { return timer.has_number(file); });
   return found != timers.end() ? found : nullptr;
 }
 
-Timer* Timer::find_to_read(int file) {
-  Timer* const own = find(file);
-  if (own != nullptr || !any_timer || file < 0) return own;
-  auto* const found =
-      std::ranges::find(timers, file, [](const Timer& timer) { return timer.duplicate_.load(); });
-  return found != timers.end() ? found : nullptr;
+int Timer::note_new(int file, Identity identity) {
+  if (file < 0) return file;
+  Timer* const earlier = find(file);
+  set_identity(file, identity);
+  if (earlier == nullptr || earlier->identity_ == identity) return file;
+  const Lock lock(*earlier);
+  if (earlier->file_ == file && !earlier->find_open_number()) earlier->hand_over(-1);
+  return file;
 }
 
 int Timer::note_duplicate(int file, int duplicate) {
-  if (Timer* const timer = duplicate >= 0 && duplicate != file ? find_to_read(file) : nullptr)
-    timer->duplicate_ = duplicate;
-  return duplicate;
+  const Identity identity = identity_of(file);
+  return identity != Identity::kUnknown ? note_new(duplicate, identity) : duplicate;
 }
 
 // A place that is unused, or else that of a timer which is gone or stopped. Null if there is none.
 Timer* Timer::find_place(int file) {
   if (!any_timer) ::madvise(holders.data(), sizeof holders, MADV_WIPEONFORK);
   any_timer = true;
-  for (Timer& timer : timers) {
-    if (int found = -1; timer.file_.compare_exchange_strong(found, file) || found == file) return &timer;
-  }
-  for (Timer& timer : timers) {
-    const Lock lock(timer);
-    if (timer.is_set_in_kernel(timer.file_)) continue;
-    timer.period_ = timer.rings_at_ = 0;
-    timer.file_ = file;
-    timer.duplicate_ = -1;
-    return &timer;
+  if (identity_of(file) == Identity::kUnknown) set_identity(file, new_identity());
+  for (const bool reuses : {false, true}) {
+    for (Timer& timer : timers) {
+      if (!reuses && timer.file_ != -1 && !timer.has_number(file)) continue;
+      const Lock lock(timer);
+      if (timer.has_number(file)) return &timer;  // Another thread is setting it too.
+      if (timer.file_ == -1 || (reuses && !timer.find_open_number())) return timer.hand_over(file), &timer;
+    }
   }
   return nullptr;
 }
 
-// A descriptor can be closed in too many ways to watch them all.
+// Gives its place to that timer, or with -1 to none.
+void Timer::hand_over(int file) {
+  itimerspec none{};
+  if (file_ != -1) replace(INT64_MAX, 0, none);
+  loop_ = {};
+  identity_ = identity_of(file);
+  file_ = file;
+}
+
 bool Timer::is_set_in_kernel(int file) const {
   itimerspec setting{};
-  return (file_ == file || duplicate_ == file) && period_ != 0 &&
-         COTIME_NEXT(timerfd_gettime)(file, &setting) == 0 &&
+  return has_number(file) && period_ != 0 && COTIME_NEXT(timerfd_gettime)(file, &setting) == 0 &&
          plain_time(&setting.it_interval) == period_.load();
 }
 
-bool Timer::is_at(int file) const {
-  const KeptErrno kept;
-  return is_set_in_kernel(file);
+// False if it runs under none.
+bool Timer::find_open_number() {
+  return is_set_in_kernel(file_) || std::ranges::any_of(timer_numbers(), [this](TimerNumber number) {
+           return is_set_in_kernel(number.file) && (file_ = number.file, true);
+         });
+}
+
+// A timer that the process is sent may get the number of a closed duplicate.
+bool Timer::is_another_at(int file) {
+  if (file == file_) return false;
+  const Lock lock(*this);
+  if (!find_open_number()) return false;
+  if (!is_set_in_kernel(file)) return true;
+  const auto own = next_in_kernel(file_);
+  const auto other = next_in_kernel(file);
+  return own && other &&
+         modulo(other->earliest + other->width - own->earliest, period_) > own->width + other->width;
 }
 
 std::optional<Timer::Setting> Timer::set_kernels(int file, int flags, itimerspec setting, itimerspec* old) {
@@ -166,6 +203,7 @@ std::optional<Timer::Setting> Timer::set_kernels(int file, int flags, itimerspec
 int Timer::set(int file, int flags, itimerspec setting, itimerspec* old) {
   const Schedule& schedule = ledger()->schedule;
   Timer* timer = find(file);
+  if (timer != nullptr && timer->is_another_at(file)) note_new(file), timer = nullptr;
   if (timer == nullptr && file >= 0 && first_expiry(setting) != 0 &&
       schedule.fits(plain_time(&setting.it_interval).value_or(0)))
     timer = find_place(file);
@@ -174,7 +212,7 @@ int Timer::set(int file, int flags, itimerspec setting, itimerspec* old) {
     if (timer != nullptr) lock.emplace(*timer);
     const auto made = set_kernels(file, flags, setting, old);
     if (!made) return errno;
-    const bool placed = timer != nullptr && timer->file_ == file;
+    const bool placed = timer != nullptr && timer->has_number(file);
     const bool moved = placed && made->first != 0 && schedule.fits(made->period);
     if (!moved && made->period != 0) ledger()->unfit_period = made->period;
     if (placed) timer->replace(made->first, moved ? made->period : 0, *old);
@@ -205,16 +243,6 @@ void Timer::replace(std::int64_t first, std::int64_t period, itimerspec& old) {
 
 bool Timer::is_shared() const { return set_before_ != forks_either_way(); }
 
-void Timer::forget(int file) {
-  const Lock lock(*this);
-  itimerspec none{};
-  if (file_ == file || duplicate_ == file) duplicate_ = -1;
-  if (file_ != file) return;
-  replace(INT64_MAX, 0, none);
-  loop_ = {};
-  file_ = -1;
-}
-
 // If the kernel's setting is a bell, puts the time until the program's next expiry in its place.
 bool Timer::show(itimerspec& setting) const {
   if (rings_at_ == 0 || plain_time(&setting.it_interval) != period_.load()) return false;
@@ -227,7 +255,7 @@ int Timer::get(int file, itimerspec* setting) {
   return with_errno([&] {
     const Lock lock(*this);
     if (COTIME_NEXT(timerfd_gettime)(file, setting) != 0) return errno;
-    if (file_ == file) show(*setting);
+    if (has_number(file)) show(*setting);
     return 0;
   }());
 }
@@ -261,19 +289,19 @@ void Timer::plan_renewal(std::int64_t now) {
   served.places |= std::uint64_t{1} << static_cast<unsigned>(this - timers.data());
 }
 
-// It leaves a timer alone that has rung, or that has been set through another descriptor.
-void Timer::renew_bell(int file) {
+// It leaves a timer alone that has rung, or that another process has set.
+void Timer::renew_bell() {
   const KeptErrno kept;
   renewal_ = 0;  // A reading of the clock may poll too.
   const Fix fix = take_fix();
   const Lock lock(*this);
-  const auto next = is_set_in_kernel(file) ? next_in_kernel(file) : std::nullopt;
+  const auto next = find_open_number() ? next_in_kernel(file_) : std::nullopt;
   if (!next || std::abs(next->earliest - bell_.earliest) > next->width + bell_.width) return;
   if (rings_at_ != 0) {
     loop_.follow(fix);
-    return ring_for_next(file, fix, false);
+    return ring_for_next(file_, fix, false);
   }
-  ring_at(file, next_ - program_offset() + slack_until(next_));
+  ring_at(file_, next_ - program_offset() + slack_until(next_));
   rings_at_ = 0;
 }
 
@@ -283,8 +311,7 @@ std::optional<std::int64_t> Timer::renew_bells() {
   std::optional<std::int64_t> soonest;
   for (auto places = served.forks == forks() ? served.places : 0; places != 0; places &= places - 1) {
     Timer& timer = timers[std::countr_zero(places)];
-    if (const std::int64_t due = timer.renewal_; due != 0 && due - kernel_now() < kGrain)
-      timer.renew_bell(timer.file_);
+    if (const std::int64_t due = timer.renewal_; due != 0 && due - kernel_now() < kGrain) timer.renew_bell();
     if (const std::int64_t due = timer.renewal_)
       soonest =
           std::min(soonest.value_or(INT64_MAX), std::max((due - kernel_now()) / kGrain * kGrain, kGrain));
@@ -301,8 +328,8 @@ std::optional<Timer::Bell> Timer::next_in_kernel(int file) {
   return left != 0 ? std::optional(Bell{before + left, width}) : std::nullopt;
 }
 
-// The program may set the timer through a duplicate of its descriptor, or in another process. With the same
-// period, that shows only in the phase of the kernel's expiries. True if this has taken up such a setting.
+// The program may set the timer in another process. With the same period, that shows only in the phase of the
+// kernel's expiries. True if this has taken up such a setting.
 //
 // Another process may also read it. That one sets nearly the same bells, and the kernel's `rings` leave out
 // its expiries.
@@ -375,15 +402,15 @@ bool Timer::has_time_to_spin(std::int64_t left) {
 
 // An event loop that reads until nothing is left must get to its other descriptors, though the next bell has
 // rung.
-bool Timer::is_being_drained(int file) {
+bool Timer::is_being_drained(const Read& call) {
   return repeated_ && usage_.may_drain && usage_.thread == ::pthread_self() && usage_.polls == served.polls &&
-         program_now(CLOCK_MONOTONIC) < next_ + loop_.delay() && !blocks(file) &&
+         program_now(CLOCK_MONOTONIC) < next_ + loop_.delay() && !call.blocks() &&
          time_not_working() - usage_.not_working < usage_.left && std::exchange(usage_.may_drain, false);
 }
 
 // Under the lock, after the kernel has counted `rings`. It sets the next bell now, so that no system call
 // comes between the tick and the program.
-Timer::Due Timer::take(int file, std::uint64_t rings, std::optional<Bell> found, const Fix& fix,
+Timer::Due Timer::take(const Read& call, std::uint64_t rings, std::optional<Bell> found, const Fix& fix,
                        bool in_stages) {
   const std::int64_t period = period_;
   const std::int64_t to_deadline = next_ - program_now(CLOCK_MONOTONIC);
@@ -392,7 +419,7 @@ Timer::Due Timer::take(int file, std::uint64_t rings, std::optional<Bell> found,
   const std::int64_t since_fix = kernel_now() - fix.kernel;
   if (aim.left - since_fix > kLongestWait) {
     if (in_stages || to_deadline > kLongestWait) {
-      ring_for_next(file, fix, in_stages);
+      ring_for_next(call.file, fix, in_stages);
       return {};
     }
     // It has just been given a later tick. A program that was told of an expiry must neither wait nor go
@@ -406,9 +433,9 @@ Timer::Due Timer::take(int file, std::uint64_t rings, std::optional<Bell> found,
   loop_.keep_lead(aim.time);
   loop_.pass_to(next_ - period + loop_.delay());
   note_expiry({next_ - period, period, loop_.delay()},
-              since_fix - aim.left < kLead || (!repeated_ && blocks(file)));
+              since_fix - aim.left < kLead || (!repeated_ && call.blocks()));
   spins_ = period > kLeastSpare && has_time_to_spin(aim.left - since_fix);
-  ring_after(file, fix, found);
+  ring_after(call.file, fix, found);
   // On CLOCK_BOOTTIME the kernel's count takes in a suspend.
   const std::int64_t slept = time_suspended() - suspended_;
   if (slept >= period) {
@@ -422,36 +449,41 @@ Timer::Due Timer::take(int file, std::uint64_t rings, std::optional<Bell> found,
 
 // Waits for the expiry that the kernel has announced, and turns its `count` into the program's. `bell` is the
 // setting for which that may be early, or 0.
-Timer::Answer Timer::answer(int file, std::uint64_t& count, std::uint64_t bell, bool in_stages) {
+Timer::Answer Timer::answer(const Read& call, std::uint64_t& count, std::uint64_t bell, bool in_stages) {
+  const int file = call.file;
   const KeptErrno kept;
   Due due;
   {
     const Fix fix = take_fix();
     const Lock lock(*this);
     if (!is_set_in_kernel(file)) {
-      if (file_ != file) return Answer::kGiven;
+      if (!has_number(file)) return Answer::kGiven;
       const bool cancelled = period_ == 0 && bell != 0 && bell != settings_ && is_cancelled(file);
-      period_ = rings_at_ = 0;
+      if (find_open_number()) {
+        set_identity(file, Identity::kUnknown);
+      } else {
+        period_ = rings_at_ = 0;
+      }
       return cancelled ? Answer::kNotYet : Answer::kGiven;
     }
     const auto found = rings_at_ != 0 ? next_in_kernel(file) : std::nullopt;
     if (adopt_others_setting(file, count, found)) return Answer::kGiven;
-    if (is_being_drained(file)) return ring_at(file, fix.kernel), Answer::kWouldBlock;
+    if (is_being_drained(call)) return ring_at(file, fix.kernel), Answer::kWouldBlock;
     loop_.enrol();
-    due = take(file, count, found, fix, in_stages);
+    due = take(call, count, found, fix, in_stages);
   }
   count = due.count;
-  return due.aim ? wait_for(file, due, *due.aim) : Answer::kNotYet;
+  return due.aim ? wait_for(call, due, *due.aim) : Answer::kNotYet;
 }
 
 // Only the signal of lost trust ends it. Any other counts as one that came just after the expiry.
-Timer::Answer Timer::wait_for(int file, const Due& due, Aim aim) {
+Timer::Answer Timer::wait_for(const Read& call, const Due& due, Aim aim) {
   for (Aim::End end = Aim::End::kLost;;) {
     const Look look = look_at_trust();
     const bool lost = look.fix.stretch() != aim.fix.stretch();
-    if ((look.interrupted || (lost && end == Aim::End::kSignal)) && notice_ends_reads() && blocks(file)) {
+    if ((look.interrupted || (lost && end == Aim::End::kSignal)) && notice_ends_reads() && call.blocks()) {
       const Lock lock(*this);
-      if (settings_ == due.settings) next_ -= due.count * period_, ring_at(file, look.fix.kernel);
+      if (settings_ == due.settings) next_ -= due.count * period_, ring_at(call.file, look.fix.kernel);
       return Answer::kInterrupted;
     }
     if (lost) aim.on_tick = aim.fix.trusted = false;
@@ -464,21 +496,23 @@ Timer::Answer Timer::wait_for(int file, const Due& due, Aim aim) {
   }
 }
 
-ssize_t Timer::read(int file, void* buffer, std::size_t size) {
-  const bool in_stages = rings_at_ > kernel_now() + kLongestStage && blocks(file);
-  if (in_stages) ring_again(file, true);
+ssize_t Timer::read(const Read& call) {
+  const bool in_stages = rings_at_ > kernel_now() + kLongestStage && call.blocks();
+  if (in_stages) ring_again(call.file, true);
   for (;;) {
     const std::uint64_t settings = settings_;
     const std::uint64_t bell = rings_at_ != 0 ? settings : 0;
-    const ssize_t got = COTIME_NEXT(read)(file, buffer, size);
+    const ssize_t got = call.pass_on(call);
     std::uint64_t count = 0;
-    if (got < 0 && in_stages) ring_again(file, false);
+    if (got < 0 && in_stages) ring_again(call.file, false);
     if (got != sizeof count || (period_ == 0 && bell == 0)) return got;
-    std::memcpy(&count, buffer, sizeof count);
-    const Answer given = answer(file, count, bell, in_stages);
+    for_each_piece(count, call.parts,
+                   [](void* own, void* theirs, auto size) { std::memcpy(own, theirs, size); });
+    const Answer given = answer(call, count, bell, in_stages);
     if (given == Answer::kInterrupted) return with_errno(EINTR);
     if (given == Answer::kWouldBlock) return with_errno(EAGAIN);
-    std::memcpy(buffer, &count, sizeof count);
+    for_each_piece(count, call.parts,
+                   [](void* own, void* theirs, auto size) { std::memcpy(theirs, own, size); });
     if (given == Answer::kGiven) return got;
   }
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <pthread.h>
+#include <sys/uio.h>
 
 #include <atomic>
 #include <cstdint>
@@ -11,33 +12,38 @@
 #include <optional>
 
 #include "run/loop.h"
+#include "run/timer_identity.h"
 
 namespace cotime::run {
 
 class Timer {
  public:
-  // Null if no periodic timer has been set under this number.
+  // One of the program's reads. Its parts may be looked at only once the kernel has filled them.
+  struct Read {
+    int file;
+    const iovec* parts;
+    int count;
+    int flags;  // Of preadv2().
+    ssize_t (*pass_on)(const Read&);
+
+    [[nodiscard]] bool blocks() const;
+  };
+
+  // Null if no periodic timer has been set under this number or a duplicate. It may have been closed since.
   [[nodiscard]] static Timer* find(int file);
 
-  // Likewise, or if the number was that of its last duplicate. It may have been closed since.
-  [[nodiscard]] static Timer* find_to_read(int file);
-
-  // Returns `duplicate`.
+  // Each takes what the kernel's call has returned, and returns it.
+  static int note_new(int file, Identity identity = new_identity());
   static int note_duplicate(int file, int duplicate);
 
   // As timerfd_settime(), timerfd_gettime() and read() do.
   [[nodiscard]] static int set(int file, int flags, itimerspec setting, itimerspec* old);
   [[nodiscard]] int get(int file, itimerspec* setting);
-  [[nodiscard]] ssize_t read(int file, void* buffer, std::size_t size);
+  [[nodiscard]] ssize_t read(const Read& call);
 
   // Sets the bells of this thread's timers again where that is due. Gives the time until the next is, in
   // whole ms.
   [[nodiscard]] static std::optional<std::int64_t> renew_bells();
-
-  [[nodiscard]] bool is_at(int file) const;
-
-  // Its number has come to mean another timer.
-  void forget(int file);
 
  private:
   class Lock;
@@ -56,7 +62,11 @@ class Timer {
                                                           itimerspec* old);
 
   [[nodiscard]] static std::optional<Bell> next_in_kernel(int file);
+  [[nodiscard]] bool has_number(int file) const;
   [[nodiscard]] bool is_set_in_kernel(int file) const;
+  [[nodiscard]] bool find_open_number();
+  void hand_over(int file);
+  [[nodiscard]] bool is_another_at(int file);
   [[nodiscard]] bool is_cancelled(int file) const;
   void replace(std::int64_t first, std::int64_t period, itimerspec& old);
   bool show(itimerspec& setting) const;
@@ -67,17 +77,17 @@ class Timer {
   void ring_for_next(int file, const Fix& fix, bool in_stages);
   void ring_after(int file, const Fix& fix, std::optional<Bell> found);
   void plan_renewal(std::int64_t now);
-  void renew_bell(int file);
+  void renew_bell();
   void ring_again(int file, bool in_stages);
   [[nodiscard]] bool has_time_to_spin(std::int64_t left);
-  [[nodiscard]] bool is_being_drained(int file);
-  [[nodiscard]] Due take(int file, std::uint64_t rings, std::optional<Bell> found, const Fix& fix,
+  [[nodiscard]] bool is_being_drained(const Read& call);
+  [[nodiscard]] Due take(const Read& call, std::uint64_t rings, std::optional<Bell> found, const Fix& fix,
                          bool in_stages);
-  [[nodiscard]] Answer answer(int file, std::uint64_t& count, std::uint64_t bell, bool in_stages);
-  [[nodiscard]] Answer wait_for(int file, const Due& due, Aim aim);
+  [[nodiscard]] Answer answer(const Read& call, std::uint64_t& count, std::uint64_t bell, bool in_stages);
+  [[nodiscard]] Answer wait_for(const Read& call, const Due& due, Aim aim);
 
-  std::atomic<int> file_ = -1;
-  std::atomic<int> duplicate_ = -1;
+  std::atomic<int> file_ = -1;  // One of its numbers.
+  std::atomic<Identity> identity_ = Identity::kUnknown;
   std::atomic<std::uint64_t> settings_ = 0;  // How often the program has set it.
   std::atomic<std::int64_t> period_ = 0;     // 0 unless the present setting is moved.
   std::atomic<std::int64_t> rings_at_ = 0;   // On the kernel's clock. 0 while the program's setting stands.

@@ -6,13 +6,19 @@
 #include "run/timer_clock.h"
 
 namespace cotime::run {
+namespace {
+
+ssize_t make(const Timer::Read& call) {
+  Timer* const timer = Timer::find(call.file);
+  return timer != nullptr ? timer->read(call) : call.pass_on(call);
+}
+
+}  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 
 COTIME_REPLACES int timerfd_create(int clock, int flags) noexcept {
-  const int file = COTIME_NEXT(timerfd_create)(clock, flags);
-  if (Timer* const earlier = Timer::find_to_read(file)) earlier->forget(file);
-  return file;
+  return Timer::note_new(COTIME_NEXT(timerfd_create)(clock, flags));
 }
 
 COTIME_REPLACES int timerfd_settime(int file, int flags, const itimerspec* setting,
@@ -61,24 +67,32 @@ COTIME_REPLACES int fcntl64(int file, int command, ...) {
 COTIME_REPLACES int fcntl(int file, int command, ...) __attribute__((alias("fcntl64")));
 
 COTIME_REPLACES ssize_t read(int file, void* buffer, size_t size) {
-  Timer* const timer = Timer::find_to_read(file);
-  return timer != nullptr ? timer->read(file, buffer, size) : COTIME_NEXT(read)(file, buffer, size);
+  const iovec whole{buffer, size};
+  return make({file, &whole, 1, 0, [](const Timer::Read& call) {
+                 return COTIME_NEXT(read)(call.file, call.parts->iov_base, call.parts->iov_len);
+               }});
 }
 
 COTIME_REPLACES ssize_t readv(int file, const iovec* parts, int count) {
-  Timer* const timer = Timer::find_to_read(file);
-  const bool whole =
-      timer != nullptr && parts != nullptr && count > 0 && parts->iov_len >= sizeof(std::uint64_t);
-  // The number may be another file's by now, which needs all the parts.
-  return whole && timer->is_at(file) ? timer->read(file, parts->iov_base, parts->iov_len)
-                                     : COTIME_NEXT(readv)(file, parts, count);
+  return make({file, parts, count, 0, [](const Timer::Read& call) {
+                 return COTIME_NEXT(readv)(call.file, call.parts, call.count);
+               }});
 }
+
+// A timer refuses any other offset.
+COTIME_REPLACES ssize_t preadv64v2(int file, const iovec* parts, int count, off64_t offset, int flags) {
+  if (offset != -1) return COTIME_NEXT(preadv64v2)(file, parts, count, offset, flags);
+  return make({file, parts, count, flags, [](const Timer::Read& call) {
+                 return COTIME_NEXT(preadv64v2)(call.file, call.parts, call.count, -1, call.flags);
+               }});
+}
+
+COTIME_REPLACES ssize_t preadv2(int file, const iovec* parts, int count, off_t offset, int flags)
+    __attribute__((alias("preadv64v2")));
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier)
 COTIME_REPLACES ssize_t __read_chk(int file, void* buffer, size_t size, size_t room) {
-  Timer* const timer = size <= room ? Timer::find_to_read(file) : nullptr;
-  return timer != nullptr ? timer->read(file, buffer, size)
-                          : COTIME_NEXT(__read_chk)(file, buffer, size, room);
+  return size <= room ? run::read(file, buffer, size) : COTIME_NEXT(__read_chk)(file, buffer, size, room);
 }
 
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -39,7 +39,10 @@ def test_loops_that_sleep(press, case):
                                   "forked_within_a_read", "handler_within_a_read", "stopped_within_a_read",
                                   "put_off_within_a_read", "put_off_through_a_duplicate", "little_to_spare",
                                   "slow", "tight", "overruns_once", "drained", "pulses",
-                                  "read_through_a_duplicate", "read_by_readv", "polled_unseen"])
+                                  "read_through_a_duplicate", "read_by_readv", "polled_unseen",
+                                  "read_through_an_older_duplicate", "duplicated_before_it_is_set",
+                                  "outlives_its_numbers", "another_gets_a_duplicates_number",
+                                  "read_by_preadv2", "put_off_by_a_child"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
 

@@ -60,8 +60,7 @@ def test_a_deadline_that_bypasses_the_c_library_is_kept(press):
 
 @known_bug("run-timer-is-early-through-a-duplicate")
 def test_a_timer_that_is_read_unseen_is_not_early(press):
-    command = under_run(press, "--period=1ms", PREFIX / "tests/timer_cases",
-                        "read_through_an_older_duplicate")
+    command = under_run(press, "--period=1ms", PREFIX / "tests/timer_cases", "read_directly")
     for _ in range(5):  # A stall in the last plain read leaves the bell on the tick.
         result = subprocess.run(command, capture_output=True, text=True, timeout=60)
         with the_bug():

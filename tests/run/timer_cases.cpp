@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -110,13 +111,15 @@ void put_off_within_a_read() {
   require(::timerfd_gettime(timer, &setting) == 0 && setting.it_value.tv_sec / 100 == 35, "the hour is lost");
 }
 
-void put_off_through_a_duplicate() {
+void put_off(const std::function<void()>& set) {
   start_timer();
   take_expiries(1);
   next_expiry = time_with_phase(kPeriod, kPeriod / 2) + 10 * kPeriod;
-  set_timer(::dup(timer), next_expiry, kPeriod, TFD_TIMER_ABSTIME);
+  set();
   take_expiries(4);
 }
+
+void set_through_a_duplicate() { set_timer(::dup(timer), next_expiry, kPeriod, TFD_TIMER_ABSTIME); }
 
 // It works until 40 us before each tick. Time in which it is kept off its CPU looks spare.
 void little_to_spare() {
@@ -186,11 +189,12 @@ void pulses() {
   require(least < 6ms, "a pulse lasted until the next tick");
 }
 
+// A stall in the last plain read leaves the bell on the tick, so the two ways take turns.
 void go_on_reading(const std::function<std::int64_t()>& otherwise) {
-  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  if (timer < 0) timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
   set_timer(timer, next_expiry = now() + 2ms, 2ms, TFD_TIMER_ABSTIME);
   for (int read = 0; read < 500; ++read) {
-    next_expiry += (read < 10 ? expiries(timer) : otherwise()) * 2ms;
+    next_expiry += (read % 100 < 10 ? expiries(timer) : otherwise()) * 2ms;
     require(now() >= next_expiry - 2ms, "an expiry came early");
   }
 }
@@ -209,11 +213,64 @@ void read_through_an_older_duplicate() {
   });
 }
 
+void duplicated_before_it_is_set() {
+  timer = static_cast<int>(::syscall(SYS_timerfd_create, CLOCK_MONOTONIC, 0));
+  go_on_reading([duplicate = static_cast<int>(::syscall(SYS_dup, timer))] { return expiries(duplicate); });
+}
+
+// Each number that it gives up goes to another timer, or to a counter that is read.
+void outlives_its_numbers() {
+  go_on_reading([round = 0]() mutable {
+    ::close(std::exchange(timer, ::dup(timer)));
+    const int other = ++round % 3 == 0 ? ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK) : ::eventfd(7, 0);
+    require(expiries(other) == (round % 3 == 0 ? 0 : 7), "another file was taken for the timer");
+    ::close(other);
+    return expiries(timer);
+  });
+}
+
+// A system call that the C library does not see.
+long call_directly(long number, long first, void* second = nullptr, long third = 0) {
+  asm volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
+  return number;
+}
+
+// As one does that another process sends.
+void another_gets_a_duplicates_number() {
+  go_on_reading([] {
+    ::close(::dup(timer));
+    const auto other = static_cast<int>(call_directly(SYS_timerfd_create, CLOCK_MONOTONIC));
+    set_timer(other, 1h, 2ms);
+    const std::int64_t count = expiries(timer);
+    return ::close(other), count;
+  });
+}
+
+void read_in_parts(const std::function<long(const iovec*)>& read) {
+  go_on_reading([&] {
+    std::int64_t count = 0;
+    const std::array parts{iovec{&count, 3}, iovec{reinterpret_cast<char*>(&count) + 3, 5}};
+    const std::array whole{iovec{&count, sizeof count}, iovec{}};  // Older kernels take only this.
+    require(read(parts.data()) == sizeof count || read(whole.data()) == sizeof count, "a read failed");
+    return count;
+  });
+}
+
 void read_by_readv() {
+  read_in_parts([](const iovec* parts) { return ::readv(timer, parts, 2); });
+  read_in_parts([](const iovec* parts) { return ::syscall(SYS_readv, timer, parts, 2); });
+}
+
+void read_by_preadv2() {
+  read_in_parts([](const iovec* parts) { return ::preadv2(timer, parts, 2, -1, 0); });
+  read_in_parts([](const iovec* parts) { return ::syscall(SYS_preadv2, timer, parts, 2, -1L, 0, 0); });
+}
+
+// As io_uring does.
+void read_directly() {
   go_on_reading([] {
     std::int64_t count = 0;
-    const iovec room{&count, sizeof count};
-    return ::readv(timer, &room, 1) > 0 ? count : 0;
+    return call_directly(SYS_read, timer, &count, sizeof count), count;
   });
 }
 
@@ -270,13 +327,19 @@ int main(int /*argc*/, char** argv) {
                          {"handler_within_a_read", handler_within_a_read},
                          {"stopped_within_a_read", stopped_within_a_read},
                          {"put_off_within_a_read", put_off_within_a_read},
-                         {"put_off_through_a_duplicate", put_off_through_a_duplicate},
+                         {"put_off_through_a_duplicate", [] { put_off(set_through_a_duplicate); }},
+                         {"put_off_by_a_child", [] { put_off([] { in_child(set_through_a_duplicate); }); }},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
                          {"epoll_times_out", epoll_times_out},
                          {"read_through_an_older_duplicate", read_through_an_older_duplicate},
                          {"polled_unseen", polled_unseen},
                          {"read_by_readv", read_by_readv},
+                         {"read_by_preadv2", read_by_preadv2},
+                         {"read_directly", read_directly},
+                         {"duplicated_before_it_is_set", duplicated_before_it_is_set},
+                         {"outlives_its_numbers", outlives_its_numbers},
+                         {"another_gets_a_duplicates_number", another_gets_a_duplicates_number},
                          {"read_through_a_duplicate", read_through_a_duplicate},
                          {"overruns_once", overruns_once},
                          {"drained", drained},
