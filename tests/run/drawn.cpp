@@ -6,6 +6,7 @@
 #include <poll.h>
 #include <semaphore.h>
 
+#include <algorithm>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -20,7 +21,10 @@ namespace {
 constexpr std::array<Nanos, 5> kPeriods{1ms, 2ms, 4ms, 6ms, 10ms};
 
 std::atomic<bool> ending;
-bool may_skip = false;  // Such a loop may step the clock for room, at the cost of a faster one.
+bool may_skip = false;
+// How many running loops of each period have skipped. One may step the clock for room, at a faster one's
+// cost.
+auto& skippers = *static_cast<std::array<std::atomic<int>, kPeriods.size()>*>(shared_memory());
 auto& starts = *static_cast<std::atomic<int>*>(shared_memory());
 thread_local int own_timer = -1;
 
@@ -57,7 +61,8 @@ class Actor {
   }
 
   void loop(bool lasts = false) {
-    const Nanos period = kPeriods[dice_() % kPeriods.size()];
+    size_ = dice_() % kPeriods.size();
+    const Nanos period = kPeriods[size_];
     const bool skips = one_in(2);
     const bool pulses = one_in(3);
     const Nanos start = now() + span(period);
@@ -76,12 +81,11 @@ class Actor {
       deadline = own_timer >= 0 ? deadline + read_timer() * period
                                 : sleep(deadline, period, may_skip && skips && firing > 3);
       const Nanos fired = truth() + 2us;
-      in_phase += fired % period < 100us ? 1 : 0;
-      if (deadline - start < 1100ms || now() - deadline >= period - 200us) {
+      in_phase += static_cast<int>(fired % period < 100us);
+      if (a_slower_one_skips() || deadline - start < 1100ms || now() - deadline >= period - 200us) {
         last_tick = {};
       } else if (fired % period < 100us) {
-        require(may_skip || std::exchange(last_tick, fired / period) != fired / period,
-                "a loop had a tick twice");
+        require(std::exchange(last_tick, fired / period) != fired / period, "a loop had a tick twice");
       }
       if (pulses && own_timer < 0 && firing > 3 && one_in(2))
         ++other_sleeps, sleep_to(deadline + 1us + span(period / 3));
@@ -89,13 +93,19 @@ class Actor {
       if (firing == 3) third = deadline;
       if (one_in(20)) std::this_thread::sleep_for(span(3 * period));
     }
+    if (std::exchange(has_skipped_, false)) --skippers[size_];
     if (own_timer >= 0) stop_timer(period);
     ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld %d %d\n", ::gettid(), period.count(),
               (deadline - third) / period, (now() - start) / period, other_sleeps, in_phase);
   }
 
-  static Nanos sleep(Nanos last, Nanos period, bool skips) {
+  [[nodiscard]] bool a_slower_one_skips() const {
+    return std::any_of(skippers.begin() + size_ + 1, skippers.end(), [](int loops) { return loops != 0; });
+  }
+
+  Nanos sleep(Nanos last, Nanos period, bool skips) {
     const Nanos deadline = last + period * (skips ? (now() - last) / period + 1 : 1);
+    if (deadline != last + period && !std::exchange(has_skipped_, true)) ++skippers[size_];
     sleep_to(deadline);
     return deadline;
   }
@@ -138,6 +148,8 @@ class Actor {
   }
 
   std::mt19937_64 dice_;
+  std::size_t size_ = 0;  // Of its present loop, in kPeriods.
+  bool has_skipped_ = false;
 };
 
 void run(std::uint64_t seed) {

@@ -35,9 +35,9 @@ inline void require(bool holds, const char* otherwise) {
 // The plant's reference, which is never moved.
 inline Nanos truth() { return cotime::read_clock(CLOCK_MONOTONIC_RAW); }
 
-// A word of zeros that forked children share.
+// A page of zeros that forked children share.
 inline void* shared_memory() {
-  return ::mmap(nullptr, sizeof(Nanos), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  return ::mmap(nullptr, ::getpagesize(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 }
 
 inline auto& latest = *static_cast<std::atomic<Nanos>*>(shared_memory());
