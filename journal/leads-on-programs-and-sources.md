@@ -6,14 +6,14 @@ The testers of 0.6.0 left suspicions that they had no time for. This is what cam
 
 | lead | outcome |
 |---|---|
-| Cycles were once UNTRUSTED for 20 s around a move and a marker | Not explained. It did not come again in the tester's 25 moves, or in any run of that case since. No log was kept |
+| Cycles were once UNTRUSTED for 20 s around a move and a marker | Not reproduced, and no log was kept. We ran 123 moves, each with a marker after it, under five cycles of members and observers on cores that builds and other tests kept busy. No fast cycle was UNTRUSTED for over 0.3 s in any. Nor in 120 on 0.6.0, for over 0.45 s |
 | TAI, leap seconds and steps were not run | A later tester ran cycles through them on a real kernel in a VM, and eight loops under `cotime run` on a stand-in. None fired wrongly, and each regained its phase |
 | A program with AddressSanitizer does not start | Shown and fixed: `test_a_program_with_address_sanitizer_starts` |
 | `cyclictest -x` shows negative latencies | Its own fault. It gave -955 µs with no `cotime run`. After an overrun, rt-tests 2.4 moves its deadline on both by the timer's count and by the clock |
-| Python's `time.sleep` may lock by chance | It takes two steps that are right to the nanosecond, and did not happen in 31,000. The clock would step forward by under a period, within its budget, as for any loop |
+| Python's `time.sleep` may lock by chance | It takes two steps that are right to the nanosecond, and did not happen in 31,000. The clock would step forward by under a period, within its budget, as for any loop. The false warning now takes eight equal steps. Another 30,000 sleeps gave neither |
 | A fix keeps its fourth try, however wide | Fixed: it keeps the narrowest |
 | A slow timer that locks first leads the run | Fixed by [one clock](one-clock-for-a-run.md): `fast_after_slow` |
-| A busy loop may lock onto a tick that has passed | True, and harmless. That one tick is counted as late |
+| A busy loop may lock onto a tick that has passed | Shown, and it lasts for several ticks. [Open](bugs/run-busy-loop-is-late-as-it-locks.md), with a proof |
 | A timerfd that is read late at 4 kHz gives up its tick | Gone with [the old reads](replaced-calls.md). An expiry that is due is given at once |
 | A closed timer still limits the others' lead | Now for 100 ms |
 | The timer's mutex inherits no priority | Fixed, with the old reads |

@@ -71,6 +71,17 @@ After the later fixes to pulses and timers, we ran it again: three times 2 s eac
 | the servo thread below 250 µs | 2.6 (61), 4.4 (44), 3.4 (81) | 2.8 (259), 3.8 (38), 3.7 (103) |
 | below 50 µs | it did not run | 3.8 (205), 8.0 (301), 6.0 (262) |
 
+Once more after the fixes to duplicates and bad pointers: three times 3 s each, at a load of about 20.
+
+| median skew and p99, µs | no `cotime run` | 0.6.0 | then |
+|---|---|---|---|
+| cyclictest | 102 to 479 | 0.20 (97), 0.29 (24), 0.30 (56) | 0.55 (268), 0.35 (278), 0.32 (82) |
+| the servo thread below 250 µs | 6.9 to 314 | 2.8 (90), 2.8 (58), 2.8 (46) | 2.5 (51), 2.6 (266), 3.2 (192) |
+| below 50 µs | 122 to 438 | it woke 12 to 88 times in 4 s | 4.4 (184), 3.7 (889), 4.1 (401) |
+
+Those tails looked worse, so cyclictest took ten more turns, as the load rose to 88. The middle p99 was then 169 µs in 0.6.0 and 106 after, so the tails are noise.
+The middle median was 0.31 and 0.46 µs, and 0.39 just before these two fixes. So the new design may cost 0.1 µs there.
+
 ## The cost
 
 - A second loop finds itself late by up to a period. After a move it may have one long period.

@@ -15,8 +15,8 @@
 | `clock_gettime`, the time-outs of `ppoll` and both `select`s, and the timed waits of threads and semaphores | Nothing: the C library or the vDSO follows those pointers itself |
 
 **Fix.** The kernel looks first. The library makes the program's own kind of call, with another argument that is refused only after the memory has been read, such as a timer of -1.
-So a seccomp filter that suited the program still does, which `process_vm_readv` would not have given. A handler for `SIGSEGV` would displace the program's.
+So a seccomp filter that goes by the calls' numbers needs no change, as it would for `process_vm_readv`. A handler for `SIGSEGV` would displace the program's.
 
-**Cost.** One more system call, which returns at once, before each such sleep, wait or setting. None comes between a tick and the program.
+**Cost.** One more system call, which returns at once, before each such sleep, wait or setting. None comes between a tick and the program. A filter that lists the clocks of `clock_nanosleep` must allow the thread's own CPU clock.
 
 **Test.** `test_a_bad_pointer_is_refused_as_the_kernel_refuses_it` runs nine cases with `cotime run` and without.

@@ -182,6 +182,15 @@ void pulses() {
 }
 
 // As a stepper does on its ramp.
+// Its deadlines are 90 ms after the ticks, and it has 20 ms to spare.
+void busy_from_the_start() {
+  Nanos deadline = time_with_phase(100ms, 90ms);
+  for (int tick = 0; tick < 10; ++tick, deadline += 100ms) {
+    sleep_to(deadline);
+    std::this_thread::sleep_for(80ms);
+  }
+}
+
 void speeds_up() {
   const Nanos before = lead();
   Nanos deadline{};
@@ -328,6 +337,7 @@ int main(int argc, char** argv) {
                    {"crowded", crowded},
                    {"pulses", pulses},
                    {"speeds_up", speeds_up},
+                   {"busy_from_the_start", busy_from_the_start},
                    {"jumps_out", jumps_out},
                    {"restarts_beside_chores", restarts_beside_chores},
                    {"leaves_idling", leaves_idling},

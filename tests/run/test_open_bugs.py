@@ -49,6 +49,15 @@ def test_a_loop_with_little_to_spare_is_on_time(press):
         assert tight > roomy / 2 + 0.01
 
 
+@known_bug("run-busy-loop-is-late-as-it-locks")
+def test_a_busy_loop_is_on_time_from_its_third_sleep(press):
+    log = run(*under_run(press, "--json", "--period=100ms", "--tolerance=20ms", PREFIX / "tests/sleep_cases",
+                         "busy_from_the_start"), timeout=60).stderr
+    [loop] = json.loads(log.splitlines()[-1])["loops"]
+    with the_bug():
+        assert loop["late"] == 0
+
+
 @known_bug("run-direct-deadlines-are-not-moved")
 def test_a_deadline_that_bypasses_the_c_library_is_kept(press):
     command = under_run(press, "--period=1ms", "--max-error=0", PREFIX / "tests/other_waits", "-5", "direct")

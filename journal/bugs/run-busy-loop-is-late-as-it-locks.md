@@ -1,0 +1,20 @@
+# Under `cotime run`, a busy loop is late for a few ticks as it locks
+
+**Found by** the tester of programs, by reading.
+
+**How it shows.** A loop of 100 ms works for 80 ms in each period. If its deadlines are 90 ms after the ticks, its third to sixth sleeps end 70, 50, 30 and 10 ms late. At 50 ms it is two sleeps, and at 10 ms none.
+The report counts them as late. The same happens when it takes a new phase after a move.
+
+**Cause.** The clock steps forward to put its deadlines on ticks. That takes the step out of its spare time, which it earns back at 20 ms in a period.
+
+**Why no fix is possible.** The loop is still at work when the tick before its deadline comes. So it can be on time only at the tick after, when the kernel's clock is past that deadline. That leaves three choices:
+
+| choice | what it breaks |
+|---|---|
+| Take the later tick, and have the clock stand or go back until then | The clock keeps the host's rate and never goes back, for every thread of the run |
+| Take the later tick, and leave the clock alone | The loop finds itself late at every tick, for good. A busy one takes that for an overrun |
+| **Take the earlier tick** | A few late ticks, once |
+
+Spreading the step over several periods hides the lateness from the program, but those ticks are just as far from the schedule.
+
+**Test.** `test_a_busy_loop_is_on_time_from_its_third_sleep`, in tests/run/test_open_bugs.py, is expected to fail.
