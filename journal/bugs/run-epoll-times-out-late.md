@@ -6,9 +6,9 @@
 
 **Cause.** That fix cuts a wait into stages. These two calls take whole milliseconds, and what was left for the last stage was rounded up.
 
-**Fix.** It is rounded down, and the last fraction is spent in `ppoll` on the set's own descriptor. `epoll_pwait2` would be plainer, but needs Linux 5.11.
+**Fix.** Each stage now sleeps in `ppoll` on the set's own descriptor. `epoll_pwait2` would be plainer, but needs Linux 5.11.
 The stages of every other call were already in nanoseconds.
 
-**Cost.** One more wake-up in such a wait, if it times out.
+**Cost.** Two more system calls in such a wait. Threads that wait so on one set are all woken by an event.
 
 **Test.** `test_epoll_times_out_punctually_beside_a_timer`.

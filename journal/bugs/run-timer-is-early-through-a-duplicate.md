@@ -10,6 +10,8 @@
 `read`, `readv` and `preadv2` share one path, also through `syscall` and with a count that is split among several parts.
 The table of numbers costs 128 kB in a program that locks its memory. Two timers' numbers that are a multiple of 16,381 apart share a slot, and the earlier is then followed only if the timer was set under it.
 
+The first form of that [let a child of `vfork` change its parent's table](run-vforked-child-loses-a-timer.md).
+
 **What is open.** Reads in which no code of ours runs or knows the timer: `io_uring`, a program's own system call instruction, and a descriptor that has come through a socket or an `exec`.
 
 | one rule for every reader | why not |

@@ -2,7 +2,6 @@
 // off, so the thread that serves the timer comes up now and then to set it again.
 #include <sys/syscall.h>
 
-#include <climits>
 #include <cstring>
 
 #include "base/blocked_signals.h"
@@ -49,14 +48,18 @@ int poll_in_stages(pollfd* files, nfds_t count, std::int64_t timeout, const sigs
   });
 }
 
-// Its time-out is in whole ms, so the last fraction of one is spent in polling the set itself.
+// It sleeps by polling the set itself. epoll_pwait() takes only whole ms, and fails if it lets in a signal
+// that the program ignores.
 int epoll_in_stages(int set, epoll_event* events, int most, std::int64_t timeout, const sigset_t* mask) {
+  const auto take = [&](int milliseconds, const sigset_t* admitted) {
+    return COTIME_NEXT(epoll_pwait)(set, events, most, milliseconds, admitted);
+  };
+  if (const int ready = take(0, nullptr)) return ready;
   return in_stages(timeout, mask, [&](const timespec* span, const sigset_t* admitted) {
-    const auto whole = static_cast<int>(
-        span != nullptr ? std::min<std::int64_t>(from_timespec(span) / kMillisecond, INT_MAX) : -1);
     pollfd itself{set, POLLIN, 0};
-    if (whole == 0 && COTIME_NEXT(ppoll)(&itself, 1, span, admitted) < 0 && errno == EINTR) return -1;
-    return COTIME_NEXT(epoll_pwait)(set, events, most, whole, admitted);
+    const int ready = COTIME_NEXT(ppoll)(&itself, 1, span, admitted);
+    if (ready < 0 && errno == EINVAL) return take(1, admitted);  // A sandbox's limit on files may be 0.
+    return ready > 0 ? take(0, nullptr) : ready;
   });
 }
 
@@ -138,13 +141,10 @@ COTIME_REPLACES int epoll_pwait(int set, epoll_event* events, int most, int mill
 
 COTIME_REPLACES int epoll_pwait2(int set, epoll_event* events, int most, const timespec* span,
                                  const sigset_t* mask) {
-  const auto wait = [&](const timespec* stage, const sigset_t* admitted) {
-    return COTIME_NEXT(epoll_pwait2)(set, events, most, stage, admitted);
-  };
-  const auto with_no_room = [&] { return COTIME_NEXT(epoll_pwait2)(set, events, 0, span, nullptr); };
-  if (span != nullptr && is_unreadable(span, with_no_room)) return wait(span, mask);
+  const auto wait = [&](int room) { return COTIME_NEXT(epoll_pwait2)(set, events, room, span, mask); };
+  if (span != nullptr && is_unreadable(span, [&] { return wait(0); })) return wait(most);
   const std::int64_t timeout = from_timespec(span);
-  return takes_stages(timeout) ? in_stages(timeout, mask, wait) : wait(span, mask);
+  return takes_stages(timeout) ? epoll_in_stages(set, events, most, timeout, mask) : wait(most);
 }
 
 COTIME_REPLACES int pselect(int count, fd_set* readable, fd_set* writable, fd_set* odd, const timespec* span,

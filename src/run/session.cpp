@@ -7,6 +7,7 @@
 #include "clock/tracker.h"
 #include "run/program_clock.h"
 #include "run/replaced.h"
+#include "run/timer_identity.h"
 #include "run/trust.h"
 
 namespace cotime::run {
@@ -77,6 +78,7 @@ void say(const char* state, const char* cause) {
                    [] {
                      const clock::Unobtrusive unobtrusive;
                      ++session.forks;
+                     claim_identities();
                      note_namespace(*ledger());
                    });
   if (const int failure = open_clock())

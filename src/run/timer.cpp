@@ -105,15 +105,15 @@ bool Timer::Read::blocks() const {
   return (flags & RWF_NOWAIT) == 0 && (::fcntl(file, F_GETFL) & O_NONBLOCK) == 0;
 }
 
-bool Timer::has_number(int file) const {
-  const Identity identity = identity_of(file);
+bool Timer::has_number(int file, Identity identity) const {
   return identity != Identity::kUnknown ? identity_ == identity : file_ == file;
 }
 
 Timer* Timer::find(int file) {
   if (!any_timer || file < 0) return nullptr;
-  auto* const found =
-      std::ranges::find_if(timers, [&](const Timer& timer) { return timer.has_number(file); });
+  auto* const found = std::ranges::find_if(timers, [&, identity = identity_of(file)](const Timer& timer) {
+    return timer.has_number(file, identity);
+  });
   return found != timers.end() ? found : nullptr;
 }
 
@@ -129,7 +129,7 @@ int Timer::note_new(int file, Identity identity) {
 
 int Timer::note_duplicate(int file, int duplicate) {
   const Identity identity = identity_of(file);
-  return identity != Identity::kUnknown ? note_new(duplicate, identity) : duplicate;
+  return identity != Identity::kUnknown && owns_identities() ? note_new(duplicate, identity) : duplicate;
 }
 
 // A place that is unused, or else that of a timer which is gone or stopped. Null if there is none.

@@ -62,7 +62,8 @@ class Timer {
                                                           itimerspec* old);
 
   [[nodiscard]] static std::optional<Bell> next_in_kernel(int file);
-  [[nodiscard]] bool has_number(int file) const;
+  [[nodiscard]] bool has_number(int file, Identity identity) const;
+  [[nodiscard]] bool has_number(int file) const { return has_number(file, identity_of(file)); }
   [[nodiscard]] bool is_set_in_kernel(int file) const;
   [[nodiscard]] bool find_open_number();
   void hand_over(int file);

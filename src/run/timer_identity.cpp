@@ -1,5 +1,7 @@
 #include "run/timer_identity.h"
 
+#include <unistd.h>
+
 #include <array>
 
 #include "run/pace.h"
@@ -13,10 +15,18 @@ constexpr int kSlots = 16381;
 constinit std::array<std::atomic<TimerNumber>, kSlots> slots;
 constinit std::atomic<std::int64_t> slots_used;
 constinit std::atomic<std::uint32_t> identities;
+constinit std::atomic<pid_t> owner;
 
 }  // namespace
 
-Identity new_identity() { return Identity{identities.fetch_add(2) + 1}; }  // Odd, even once it has wrapped.
+void claim_identities() { owner = ::getpid(); }
+
+bool owns_identities() { return owner == ::getpid(); }
+
+Identity new_identity() {
+  claim_identities();
+  return Identity{identities.fetch_add(2) + 1};  // Odd, even once it has wrapped.
+}
 
 Identity identity_of(int file) {
   const TimerNumber found = file >= 0 ? slots[file % kSlots].load() : TimerNumber{};

@@ -19,6 +19,10 @@ struct alignas(8) TimerNumber {
 [[nodiscard]] Identity identity_of(int file);
 void set_identity(int file, Identity identity);
 
+// A forked child has its own copy of them. That of vfork() has other descriptors, but its parent's memory.
+void claim_identities();
+[[nodiscard]] bool owns_identities();
+
 // Every number that has an identity is among these.
 [[nodiscard]] std::span<const std::atomic<TimerNumber>> timer_numbers();
 

@@ -42,9 +42,13 @@ def test_loops_that_sleep(press, case):
                                   "read_through_a_duplicate", "read_by_readv", "polled_unseen",
                                   "read_through_an_older_duplicate", "duplicated_before_it_is_set",
                                   "outlives_its_numbers", "another_gets_a_duplicates_number",
-                                  "read_by_preadv2", "put_off_by_a_child"])
+                                  "read_by_preadv2", "put_off_by_a_child", "replaced_in_a_vforked_child"])
 def test_timers(press, case):
     assert report_of(press, TIMERS, case)["loops"]
+
+
+def test_an_ignored_signal_does_not_end_epoll(press):
+    report_of(press, TIMERS, "epoll_is_ended_only_by_a_handler")
 
 
 def test_epoll_times_out_punctually_beside_a_timer(press):

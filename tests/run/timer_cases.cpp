@@ -1,6 +1,7 @@
 // timer_cases CASE: programs with periodic timerfds. See plain.h.
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
@@ -229,6 +230,21 @@ void outlives_its_numbers() {
   });
 }
 
+// The child puts a file in the timer's place, from a number that was once another timer's.
+void replaced_in_a_vforked_child() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  ::close(::timerfd_create(CLOCK_MONOTONIC, 0));
+  static const int other = ::eventfd(0, 0);
+  go_on_reading([] {
+    alignas(16) static std::array<char, 65536> stack;
+    const auto replace = [](void*) { return ::dup2(other, timer); };
+    require(
+        ::waitpid(::clone(replace, stack.end(), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr), nullptr, 0) > 0,
+        "no child");
+    return expiries(timer);
+  });
+}
+
 // A system call that the C library does not see.
 long call_directly(long number, long first, void* second = nullptr, long third = 0) {
   asm volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third) : "rcx", "r11", "memory");
@@ -294,6 +310,24 @@ void epoll_times_out() {
   require(shortest[0] < shortest[1] + 500us, "every time-out came late");
 }
 
+// Each signal comes between two stages of the wait.
+void epoll_is_ended_only_by_a_handler() {
+  timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  const int set = ::epoll_create1(0);
+  epoll_event event{};
+  handle(SIGUSR1, [](int) {});
+  const auto wait_through = [&](int signal) {
+    beneath::after_setting = nullptr;
+    set_timer(timer, kPeriod, kPeriod);
+    beneath::after_setting = [signal] { static_cast<void>(std::raise(signal)); };
+    return ::epoll_wait(set, &event, 1, 50);
+  };
+  for (int round = 0; round < 5; ++round)
+    require(wait_through(SIGCHLD) == 0, "an ignored signal ended a wait");
+  while (wait_through(SIGUSR1) == 0) continue;
+  require(errno == EINTR, "a wait failed");
+}
+
 void slow() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
   const Nanos first = now() + 100ms;
@@ -331,6 +365,8 @@ int main(int /*argc*/, char** argv) {
                          {"put_off_by_a_child", [] { put_off([] { in_child(set_through_a_duplicate); }); }},
                          {"little_to_spare", little_to_spare},
                          {"slow", slow},
+                         {"epoll_is_ended_only_by_a_handler", epoll_is_ended_only_by_a_handler},
+                         {"replaced_in_a_vforked_child", replaced_in_a_vforked_child},
                          {"epoll_times_out", epoll_times_out},
                          {"read_through_an_older_duplicate", read_through_an_older_duplicate},
                          {"polled_unseen", polled_unseen},
