@@ -26,12 +26,13 @@ The testers of 0.6.0 left suspicions that they had no time for. This is what cam
 |---|---|
 | A slight breach misleads deadlines | [Open](bugs/slight-breach-misleads-deadlines.md) |
 | A host that is locked 23 ms from its grandmaster is `healthy` | No promise names a limit. The offset is shown and exported, and is right |
-| A fed guest whose clock is set back by 5 s stays wrong for 5.7 s | Not followed up. The manual gives no time for that |
+| A fed guest whose clock is set back by 5 s stays wrong for 5.7 s | Shown, and [open](bugs/fed-clock-stays-set-back.md). The cause is in chronyd |
 | A rarely sampled reference clock is `lost` at times | As the manual defines it, and on the safe side |
 | With timemaster, `auto` asks only chronyd | Its answer is true, and names chronyd. `ptp4l:SOCKET` asks the other |
 | A hung chronyd passes for fed; the kernel's error does not grow in a suspend | Both were shown and fixed |
 | `CotimeGrandmastersDiffer` has no `instance` | It is about several hosts |
-| A scrape may meet the daemon's stop; chrony's development branch | Not followed up |
+| A scrape that meets the daemon's stop gets 200 with no series | True by reading, and it would raise `CotimeGuestGone`. It now fails with 500. No test forces that instant |
+| chrony's development branch drops leap seconds | Not run. The manual is for Debian 12's chrony 4.3, and 4.9 takes the file too |
 
 ## The dialogues, against the programs' source
 
@@ -43,4 +44,5 @@ We read src/host/source_dialogues.cpp and the feed's sample against Debian's lin
 | The ingress time is 0 after a step or a new master, and moves with each Sync even while the clock runs free | clock.c. So a step shows as `lost` until the next Sync |
 | A question with no boundary hops is not forwarded, and one of another domain or transport is ignored | clock.c and port.c |
 | The codes of the two commands, and the places of state, mode, reach, stratum, leap and both offsets | candm.h and cmdmon.c |
+| The frequency is the fourth number after the reference time | candm.h. Its sign was checked against the real chronyd, as it steered a stand-in kernel |
 | A sample of another size or magic is dropped | refclock_sock.c |

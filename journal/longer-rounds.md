@@ -141,5 +141,6 @@ All the changes above were taken out again, and are in `experiments/longer_round
 - After its region was unplugged, a guest wrote to another program's device in `test_only_cotimes_own_devices_are_written_or_believed`, in six runs of six. That test passes at afa75ef, shortly before these changes. We did not trace it.
 
 Without them, the slow path and the device's test each passed in one run. Much later we ran such a flood again, once, beside 24 guests. The daemon took 18% of a core with no flood, 30% with one name and 51% with 24. No guest dropped out, and all were back 0.24 s after a marker.
+The device's failure was later [traced and fixed](bugs/agent-writes-into-another-device.md). To check that, we put the longer rounds back on the fixed code, without the changed rules of entry: `rounds-alone.patch`. That test then passed in six runs of six, and the rest of test_carriers.py in its one.
 The fix for an idle host that looks busy after a pause went with them, since it had not been tested alone. It is the first thing to try again.
 The release's figures were measured with the longer rounds, and not again without them.

@@ -38,6 +38,6 @@ Between two boots only a step to before the last look shows.
 - The tester of these fixes found four more. A starting daemon changes the folder of regions itself, so every restart left a gap. The doubt about a step forward stretched its pass over all the time that was skipped.
   A step was charged to guests that had left long before. And a guest that 0.6.0 had lost at a power cut stayed until the upgrade.
 
-**Cost.** One more small write every 4 s, and a `stat` of each log as often. The host's verdict is unknown for a second or so around each coming and going. A guest that was there while the system clock was behind is taken to have been there since that time.
+**Cost.** One more small write every 4 s, and a `stat` of each log as often. The host's verdict is unknown for a second or so around each coming and going.
 
-**Tests.** tests/events/test_all_clear.py draws the order and the details of 13 faults, and asks both commands in six ways. It counts the tenths of a second that both clear, in three stretches with no fault within 10 s. It fails on 0.6.0. tests/events/verdict_test.cpp draws claims, and shows that a window with no line is clear just if it is good.
+**Tests.** tests/events/test_all_clear.py draws the order and the details of 13 faults, and asks both commands in six ways. It counts the tenths of a second that both clear, in three stretches with no fault within 10 s. No part of those may be bad or have a line, nor may any stretch that a guest's audit calls good. It fails on 0.6.0. tests/events/verdict_test.cpp draws claims, and shows that a window with no line is clear just if it is good.

@@ -15,9 +15,22 @@
 | The feed withdraws the leap for a moment after a step | `leapsectz` keeps the flag up |
 | It announces the opposite leap for a moment | An agent that dies then leaves the clock to leap the wrong way |
 
-**The attempt.** experiments/fed_leap drops `leapsectz`, and withholds the leap for 1.5 s after each step. In a VM, both tests then pass. But the kernel's TAI offset was never set, so `CLOCK_TAI` would be 37 s off on every day to save 7 s on one. It was not adopted.
+**The attempt.** experiments/fed_leap/withheld.patch drops `leapsectz`, and withholds the leap for 1.5 s after each step. In a VM, both tests then pass. But the kernel's TAI offset was never set, so `CLOCK_TAI` would be 37 s off on every day to save 7 s on one. It was not adopted.
 Setting the offset once, as the unit starts, would leave it 1 s off for good in a guest that is paused over a leap.
 
-**Left to try.** That patch, with a lasting service that has `CAP_SYS_TIME` and copies the host's offset. No part of cotime may set a guest's clock today.
+**A second attempt.** set-the-offset.patch is that patch with an agent that has `CAP_SYS_TIME`, and copies the host's TAI offset to the kernel. In a VM both tests passed, and the offset was 37 s.
+But a guest that was stepped 6 s before midnight still missed the leap, since chronyd takes no news in the last 5 s. And cotime promises that it never sets a system clock, which `CLOCK_TAI` is. It was not adopted.
 
-**Test.** Both of tests/utc/test_leap_in_vm.py, expected to fail.
+**A leap that is in doubt.** A step [makes the host's kernel forget a leap](cancelled-leap-moves-deadlines.md) too, and the feed goes on announcing it. A guest that follows that step forgets it as well, but one that starts later leaps alone.
+withhold-a-doubted-leap.patch announces none while the daemon doubts it. These are the seconds for which the real chronyd left a stand-in kernel 1 s off, in one run each:
+
+| the guest's time zone files | the host, with its leap in doubt | today | with the patch |
+|---|---|---|---|
+| know the leap | leaps | 0 | 0 |
+| know the leap | was stepped, and does not | 6.2 | 6.2 |
+| lack it | leaps | 0 | 0.18 |
+| lack it | was stepped, and does not | 6.2 | 0 |
+
+So it changes nothing for a guest whose files are up to date, and otherwise trades one wrong second for a shorter one. The kernel does not tell whether its leap is still armed. It was not adopted.
+
+**Tests.** Both of tests/utc/test_leap_in_vm.py, and `test_but_not_one_that_a_step_has_made_the_host_forget` in tests/guest/test_chrony.py. All are expected to fail.

@@ -9,4 +9,8 @@
 **What was closed.** The old handle stands at its mark, in a private epoch, until the new clock has passed it. The agent also writes `last-page` again within a second if it is deleted, so the losses must all fall in one outage.
 Our first proof overlooked `PATH.last`, which outlasted the page and was deleted unread. It now counts as a trace too. No other file of the agent's says whether the clock was set, and a further one could be deleted with the rest.
 
+**Tried, and undone.** For a guest that is a process, `daemon.lock` says whether a lost region of its name may be in use. Drawing the epoch's id in that case was built, in 484b0a3, and closed this bug on real programs.
+But a guest that is simply removed while the daemon is down leaves the same entry, and without root nothing ends it. A tester showed that every later guest of that name then had a drawn id, and could not compare times with its neighbours.
+That breaks a promise in plain use, to keep one after four losses at once.
+
 **Test.** `Order.SoDoesOneThatOutlivesEveryTraceOfItsPage` asserts the closed part, and expects the rest to fail. `Order.TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain` has the copy.

@@ -13,6 +13,9 @@ Between the boot and that second installation the packages are mixed, and dpkg s
 
 **What the fix missed.** Its tester let the power go after only `python3-cotime`. The second installation then kept the new module beside the old agent.
 Asking all four packages would keep nothing, and so take the bound from the applications that had started since the boot. Instead the first copy is flushed before dpkg replaces a file, and outlasts reboots until the agent's package is configured.
-An installation of 0.6.0 that was cut short has left no such copy. Python programs then start again once the upgrade is finished.
 
-**Tests.** `test_an_installation_that_a_reboot_has_interrupted_keeps_no_mixed_release`, in tests/packaging/test_guide_steps.py, and the second of test_unfinished_upgrades.py.
+An installation of 0.6.0 that was cut short has left no such copy, so its tool or Python module cannot open the earlier agent's clock. The copy is then marked as mixed, and the installation finishes the upgrade itself if no application runs.
+
+**What is open.** If one does run, Python programs cannot open the clock until the upgrade is finished, as they could not since the boot. No fix can serve both: that application reads only 0.5.0's page, and dpkg has deleted the one module that can. To finish would take its bound away unasked.
+
+**Tests.** `test_an_installation_that_a_reboot_has_interrupted_keeps_no_mixed_release`, in tests/packaging/test_guide_steps.py, and the second of test_unfinished_upgrades.py. The third checks the finish, and is then expected to fail for what is open.

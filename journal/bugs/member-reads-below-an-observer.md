@@ -14,7 +14,7 @@ A member sees the same counter and the same records, so it gives the same time. 
 **Fixed where the counter has not gone back.** Order comes first, so the second history pays. Observers raise a *trail*, a second ceiling in System V memory, and then look at the markers again.
 A held clock stands at the trail only if the marker has no date, and no higher than the counter's own time and the end of the margin. The 3.01 s became 0 in 4 runs of 4.
 
-Any user can write the trail. With a false one and no leap, five markers put a member at most 51 µs ahead, and SYNCED was back within 0.12 s.
+Any user can write a trail. With a false one and no leap, five markers put a member at most 51 µs ahead, and SYNCED was back within 0.12 s.
 
 | option | why not |
 |---|---|
@@ -25,11 +25,11 @@ Any user can write the trail. With a false one and no leap, five markers put a m
 | A sealed memfd | It ends with its agent, and every member would have to ask for it |
 | Believe the trail beyond the counter | It would cover a jump back. But any user could then put every migration 30 s ahead |
 
-The segment is marked for removal at once, so it lasts as long as any handle or agent has it. An agent makes none if half of the system's segments are taken.
+The segments are marked for removal at once, so they last as long as any handle or agent has them. An agent makes none if half of the system's segments are taken.
 
 **Open** if the counter goes back under the marker, or either program has no trail. A container has its own System V memory as a rule, and under a seccomp filter the library does not risk the calls. Nor does a handle get one later if none existed at its opening. The cure there is to admit the program as a member.
 
 **Cost.** If the counter leaps ahead under an undated marker, an observer that has read the leap delays SYNCED as a member would, and so does a false trail. The tester of the fixes saw 9.9 s for a leap of 5 s. The most is twice the margin, or 60 s by default.
-Any user can also wipe the trail, which brings the old disorder back, or free its page, which [stalls observers](any-user-stalls-an-observer.md).
+Whoever can write a trail can also wipe it or free its page, so [users have their own](any-user-stalls-an-observer.md).
 
 **Tests.** `Order.NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate` and `Order.AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin`. `Order.NorIfTheCounterGoesBackUnderIt` is expected to fail. The drawn histories have no trail.

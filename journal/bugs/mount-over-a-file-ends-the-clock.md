@@ -8,6 +8,15 @@
 
 **Fix.** A draft is refused if either path is a mount point or a folder. Handles keep the old files, as after any failed draft, and `cotime status` says that the page is lost. Linux before 5.8 does not show a mount point in that way.
 
-**Open.** No new handle opens until the mount goes. The agent could lend the page too, which was not tried.
+**New handles** could still not open. So an agent that sees such a mount links both files to second names, through descriptors that it has kept, and removes those when the mount goes.
+An opening that fails tries the second names, unless the page has no other name left, or a stranger has put it there.
 
-**Tests.** `Identity.FilesThatCannotBeReplacedAreNotEnded`, and `Identity.ANewHandleOpensUnderSuchAMountToo`, which is expected to fail.
+| option | why not |
+|---|---|
+| Lend the page with the region | A library of 0.6.0 has room for three descriptors, and copies as many as it gets. A read-only loan also takes a mount at each start, and ends with the agent |
+| Keep the second names at all times | Readers and agents tell that a file was deleted by its having no name |
+
+**Open** where no agent that had the files has seen the mount: it was down, or the mount is in the program's own namespace. Only a privileged process can reach under a mount.
+Root's agent also makes no links in a lesser user's folder, where it trusts no file with two names. And no agent can start until the mount goes.
+
+**Tests.** `Identity.FilesThatCannotBeReplacedAreNotEnded` and `Identity.ANewHandleOpensUnderSuchAMountToo`. `Identity.AlsoIfNoAgentHasSeenThatMount` is expected to fail.

@@ -12,6 +12,10 @@
 But the plain disk that the kernel has made can be mapped directly, which is how a real-time guest gets its region. So `mount-region` now takes any pmem disk that has the description by now. While the device is blank it fails, so that each try of the agent runs it again.
 Having the hook's script write the description would not help where the script is missing too, as on a host with no package.
 
-**Tests.** `Hook.ABlankPmemDeviceIsDescribedAsARegionIs`, and tests/packaging/test_blank_start.py on both kernels.
+**A slow first bound.** That guest's first bound then came 8 to 10 s after the restore, under emulation. Each try of the agent waited 5 s for drivers that had already done all they would, and `mount-region` runs only between tries.
+The agent no longer waits for a device that is a plain disk. In one run on each kernel, it was up after 3.2 and 3.4 s, and a bound took 6.8 s if the guest's one CPU was kept busy.
+At most 1.2 s of that is the timer between tries. The rest is the emulator running the script and starting the agent, which we could not time on hardware.
 
-**Cost.** The agent's tries are 6 s apart, so that guest's first bound misses the 3 s: it came after 8 to 10 s under emulation, where it used never to come. Until it reboots, it shares the [limits of a restored real-time guest](restored-real-time-guest-hangs-at-its-end.md), as it did before.
+**Tests.** `Hook.ABlankPmemDeviceIsDescribedAsARegionIs`, `Devices.AStartDoesNotWaitForAPmemDeviceThatIsAPlainDisk`, and tests/packaging/test_blank_start.py on both kernels.
+
+**Cost.** While its device is blank, a guest tries again after a second, as one with no device does. That takes half of an emulated CPU. Until it reboots, it shares the [limits of a restored real-time guest](restored-real-time-guest-hangs-at-its-end.md), as it did before.

@@ -25,3 +25,10 @@ Its markers may be going to a region that it cannot see, so if it ran on, a mark
 
 **Running on to the end of the margin** was built for [a handle that waits for its region](plain-user-needs-a-running-agent.md), but not for this one. The new clock starts from the old ceiling, so a member that ran on would be above it, and a new handle would read lower. A page that is cut short also leaves no model to run on.
 In the cases that three soaks with lost files listed, such a handle was up to 2.1 ms below the others. One observer was 365 ms below, since it first read after the agent had died.
+
+**Running on only after the handover** was then built too, as experiments/lost_files/run-on.patch. From 5 ms after the last publication, the handle follows its old model to the end of the margin.
+The expected failure passed. But a leap of 10 s that was marked in the new region put the handle 0.9 s ahead, its whole margin, and it was not SYNCED once it had followed. Drawn histories gave a lead of 10.5 s, and five tests of order and of leaps failed.
+
+**No handle can do both.** In one history the region is replaced, the agent stops, and 10 s pass. In another the counter leaps by 10 s, under a marker in the new region. A handle that can open neither new file sees the same in both.
+If it keeps up in the first, it is 10 s ahead in the second, and may never read lower. That breaks two promises: a marker's 67 µs, and SYNCED within 3 s. Standing in an epoch of its own breaks none.
+`Order.NorDoesItTakeALeapWhoseMarkerItCannotSee` plays the second history.

@@ -131,7 +131,7 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   if (pid) add_orphans(guests, monitor::noted_orphans(regions));
   add_orphans(
       guests,
-      regions::find_strays(regions, regions::Record::kLeave).guests);  // A later daemon has never had those.
+      regions::find_strays(regions, regions::Record::kPrune).guests);  // A later daemon has never had those.
   const bool serves_one = std::ranges::count(served, true) > 0;
   const std::string activity = pid && !serves_one ? platform::activity_of(*pid, "cotime-host") : "";
   // With nobody to serve, a daemon that runs is all that can be asked.

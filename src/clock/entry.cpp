@@ -48,9 +48,10 @@ HostTime aim_after(const Leg& leg, const View& view, const Verdict& verdict) {
   return dated ? std::min(view.marked.time, below) : below;
 }
 
-Entry heard(const Entry& before, const Terms& next, Disruption cause, bool region_lost) {
+Entry heard(const Entry& before, const Terms& next, Disruption cause, bool region_lost,
+            std::uint64_t served = 0) {
   Entry entry{next, before.retractions, before.inquest};
-  const Inquest::Finding finding = entry.inquest.hear({before.terms, next, cause, region_lost});
+  const Inquest::Finding finding = entry.inquest.hear({before.terms, next, cause, region_lost, served});
   entry.found_wrong = finding.wrong;
   if (finding.takes_back_from) entry.retractions.add(*finding.takes_back_from, before.terms.generation);
   // The old model runs on until the new one takes over, but a bound that has been withdrawn goes at once.
@@ -63,11 +64,14 @@ Entry heard(const Entry& before, const Terms& next, Disruption cause, bool regio
 // No model has a bound while an alarm is held, or the region is void or absent.
 Leg leg_of(const ClockModel& model, const Leg& before, const View& view) {
   const records::Signal signal = view.markers.signal;
-  Leg leg{signal.sound() ? model : unbounded(model), before.timescale, before.adrift};
+  Leg leg{signal.sound() ? model : unbounded(model), before.timescale, before.adrift, before.steady};
   if (model.free_running) return leg;
   if (signal.sound()) leg.adrift = false;
   // The daemon answers for a moment after it has begun to hold an alarm.
-  if ((signal.sound() || signal.held()) && view.host.timescale != 0) leg.timescale = view.host.timescale;
+  if ((signal.sound() || signal.held()) && view.host.timescale != 0) {
+    leg.timescale = view.host.timescale;
+    leg.steady = view.steady ? 1 : 0;
+  }
   return leg;
 }
 
@@ -181,7 +185,7 @@ std::optional<Entry> continued(const Entry& before, const View& view, const Verd
   const bool shortened = model.withdraws != 0 && verdict.reading.status == Status::kSynced &&
                          synced_until(leg.model) < synced_until(earlier);
   if (shortened || leg.model.contradictions > earlier.contradictions) ++next.disruptions;
-  return heard(before, next, Disruption::kNone, false);
+  return heard(before, next, Disruption::kNone, false, view.host.timescale);
 }
 
 Succession succeeded(const Remains& lost, std::uint64_t epoch, const std::optional<View>& new_region) {

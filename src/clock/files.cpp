@@ -132,7 +132,7 @@ bool is_in_memory(const Descriptor& file) noexcept {
 void Unmap::operator()(Files* files) const noexcept {
   platform::stop_guarding(files);
   platform::forget_pluggable(&files->region);
-  files->notes.trail.reset();
+  files->notes.trails = {};
   if (const auto file = files->notes.counter_file; !file.empty()) {
     platform::stop_guarding(file.data());
     ::munmap(const_cast<std::byte*>(file.data()), file.size());

@@ -48,7 +48,7 @@ struct Files {
     bool region_is_device = false;
     bool in_memory = false;          // The page's folder does not outlast a boot.
     const Files* earlier = nullptr;  // Of the same handle.
-    Trail::Attached trail;           // Unless it is that of earlier files, or the agent's.
+    Trails trails;                   // Unless they are those of earlier files, or the agent's.
     Record settled;                  // On their page.
   };
 

@@ -130,6 +130,9 @@ Inquest::Finding Inquest::decide(const Case& change) {
   if (omen == Omen::kDamning && before.is_bounded()) return convict();
   if (omen != Omen::kNone) return {question_.since, std::nullopt};
 
+  // Another timescale says nothing of that bound, unless the reference may have stepped.
+  if (question_.last.steady == 1 && change.served != 0 && change.served != question_.last.timescale)
+    return {convict().takes_back_from, std::nullopt};
   // An exchange leaves the clock running free only if it is far ahead, or on a timescale that has ended.
   if (next.model.free_running && has_exchange_since(before.model, next.model)) return convict();
   return fits(next) ? Finding{} : convict();

@@ -77,6 +77,7 @@ class Inquest {
     const Terms& next;
     Disruption cause = Disruption::kNone;
     bool region_lost = false;  // An alarm then says nothing of the reference.
+    std::uint64_t served = 0;  // The host's timescale, if it is known.
   };
 
   struct Finding {

@@ -55,11 +55,11 @@ View view_of(const Shared& shared, const Markers& known) {
     view.host.time = host_time(load(status.host_time_ns));
     view.host.timescale = load(status.timescale);
     if (before != known || shared.counts_marks) view.marks = load(status.marker);
+    view.steady = shared.counts_marks && status.is_steady();
     if (before != known) {
       view.dated_marker = load(status.dated_marker);  // First, since it is stored after its date.
       view.marked = date_in(status.marked);
       view.marked_before = date_in(status.marked_before);
-      if (shared.trail != nullptr) view.trail = {load(shared.trail->word)};
     }
     step(Step::kCounter, nullptr);
     view.counter = shared.counter.now();
@@ -70,6 +70,10 @@ View view_of(const Shared& shared, const Markers& known) {
   }
 }
 
+void add_trail(const Shared& shared, const Terms& terms, View& view) {
+  if (shared.trails != nullptr && lacks_a_date(terms, view)) view.trail = shared.trails->highest(terms);
+}
+
 void look(const Shared& shared, Look& seen) {
   const Page& page = *shared.page;
   const Terms& terms = seen.terms;
@@ -78,6 +82,7 @@ void look(const Shared& shared, Look& seen) {
     const Cover ceiling{load(*shared.ceiling)};
     copy_terms(page, head & ~Page::kEnded, ceiling, seen.terms);
     seen.view = view_of(shared, terms.markers);
+    add_trail(shared, terms, seen.view);
     // The terms were in force when the counter was read.
     if (!Cover{load(*shared.ceiling)}.is_like(ceiling) || load(page.head) != head) continue;
 

@@ -21,7 +21,7 @@ struct Shared {
   bool member = false;                      // The ceiling is mapped writable.
   bool counts_marks = false;                // Every view has them. Only the agent needs that.
   Latest* latest = nullptr;
-  Trail* trail = nullptr;  // Null if this process cannot have it.
+  const Trails* trails = nullptr;
 };
 
 struct Look {
@@ -37,5 +37,7 @@ void look(const Shared& shared, Look& seen);
 
 // The dates of the markers are fetched only if the signal is not the one in `known`.
 [[nodiscard]] View view_of(const Shared& shared, const Markers& known);
+// If a marker in the `view` has no date for these `terms`.
+void add_trail(const Shared& shared, const Terms& terms, View& view);
 
 }  // namespace cotime::clock

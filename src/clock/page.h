@@ -19,6 +19,8 @@
 namespace cotime::clock {
 
 constexpr const char* kCeilingSuffix = ".ceiling";
+// While a mount covers the page or the ceiling, both also have the names of a clock at this suffix.
+constexpr const char* kCoveredSuffix = ".covered";
 
 // The file beside the page whose name ends in `suffix`.
 [[nodiscard]] std::filesystem::path beside(const std::filesystem::path& page, const char* suffix);
@@ -136,7 +138,7 @@ struct Page {
   transport::Checksummed<transport::HostConsent> consent;
   std::uint64_t has_tails;      // 1 if the page and the ceiling were given room past their ends.
   std::uint64_t consent_as_of;  // The last generation that the region knew of then, or 0.
-  transport::Checksummed<TrailName> trail;
+  transport::Checksummed<Roster::Name> trails;
   // A generation that has been put in force, plus kEnded once the page has. The ceiling names that generation
   // or the next.
   alignas(4096) std::atomic<std::uint64_t> head;

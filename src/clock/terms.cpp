@@ -45,12 +45,8 @@ Reading kept_within(const Reading& reading, HostTime step, Cover ceiling) {
 
 // Without a date, that is known only from the observers themselves. They are believed no further than the
 // counter and the margin reach, so a false trail can do nothing unless the counter has leapt.
-HostTime observed(const Terms& terms, const Leg& leg, const View& view, HostTime by_counter) {
-  const bool dated = is_marked(terms, view) && on(leg.timescale, view.marked) != kNoTime &&
-                     view.dated_marker == view.markers.signal.marker();
-  const bool recent = view.trail.names(terms.generation) ||
-                      (terms.change != Change::kRestart && view.trail.names(terms.generation - 1));
-  if (dated || !recent) return kNoTime;
+HostTime observed(const Terms& terms, const View& view, HostTime by_counter) {
+  if (!view.trail.present() || !lacks_a_date(terms, view)) return kNoTime;
   const HostTime margin = std::max(synced_until(terms.last.model), synced_until(terms.next.model));
   return margin == HostTime{} ? kNoTime : std::min({view.trail.foot(), by_counter, margin});
 }
@@ -65,6 +61,12 @@ Nanos bound_at(const ClockModel& model, RawTime now) {
   ClockModel target = model;
   target.slew = model.target;
   return reading_at(target, std::max(now, model.target.anchor)).error;
+}
+
+bool lacks_a_date(const Terms& terms, const View& view) {
+  if (!is_marked(terms, view)) return view.markers.vmclock != terms.markers.vmclock;
+  const Leg& leg = terms.leg_at(std::max(view.counter, terms.published_at));
+  return on(leg.timescale, view.marked) == kNoTime || view.dated_marker != view.markers.signal.marker();
 }
 
 Verdict judge(const Terms& terms, Cover ceiling, const View& view) {
@@ -86,8 +88,8 @@ Verdict judge(const Terms& terms, Cover ceiling, const View& view) {
   const bool left_behind = Int128{ns(host)} - ns(reading.time) > proved.count();
   // Low enough that a clock which stands at the top of its quantum is still behind any SYNCED one.
   const HostTime stair = foot_of(std::max(host, kNoTime + 2 * kQuantum) - 2 * kQuantum);
-  verdict.stand = top_of(std::max({ceiling.foot(), stair, above_date(terms, leg, view, reading.time)}));
-  if (marked) verdict.stand = std::max(verdict.stand, top_of(observed(terms, leg, view, reading.time)));
+  verdict.stand = top_of(std::max({ceiling.foot(), stair, above_date(terms, leg, view, reading.time),
+                                   observed(terms, view, reading.time)}));
 
   // A clock with no bound climbs the stairs. One that has just gained a wide bound stays on the last, and
   // shows no bound while it stands. A stair is the foot of its quantum, so the ceiling tells of it if the

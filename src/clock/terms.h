@@ -37,7 +37,8 @@ struct View {
   records::Dated marked_before;
   std::uint64_t dated_marker = 0;
   std::uint64_t marks = 0;  // How many markers have been completed.
-  Cover trail;
+  bool steady = false;      // The reference cannot be set. Only the agent asks.
+  Cover trail;              // The highest, if a marker lacks a date.
 };
 
 // A model, and what goes with it for as long as it is in force.
@@ -45,6 +46,7 @@ struct Leg {
   ClockModel model;
   std::uint64_t timescale = 0;  // The one that the clock was last steered to.
   bool adrift = false;          // The counter has jumped, and no exchange has found the time since.
+  std::uint8_t steady = 0;      // 1 if the reference of that timescale cannot be set.
 
   [[nodiscard]] bool is_bounded() const {
     return model.ceiling != Status::kUnsynced && model.bound.initial != kUnbounded;
@@ -84,6 +86,9 @@ struct Verdict {
   bool held = false;                          // The reading is `stand`, until the agent restarts the clock.
   HostTime stand{};                           // Where the clock stands, if it is held now.
 };
+
+// True if a marker has come since the terms, and has no date on their timescale.
+[[nodiscard]] bool lacks_a_date(const Terms& terms, const View& view);
 
 // `ceiling` must have been loaded before the view's counter. A member then raises it to cover_for().
 [[nodiscard]] Verdict judge(const Terms& terms, Cover ceiling, const View& view);

@@ -46,15 +46,15 @@ int attach_loan(Files& files, const char* ceiling, const LentFiles& lent) {
 }
 
 // A seccomp filter may kill for the calls that it takes.
-void attach_trail(Files& files, const Files* earlier) {
-  const TrailName name = files.page.trail.read().value_or(TrailName{});
-  Trail*& trail = files.notes.shared.trail;
-  trail = earlier != nullptr ? earlier->notes.shared.trail : nullptr;
-  if (trail == nullptr || trail->key != name.key) {
-    if (SocketPermit::has_no_filter()) files.notes.trail = Trail::attach(name);
-    trail = files.notes.trail.get();
+void attach_trails(Files& files, const Files* earlier) {
+  const Roster::Name name = files.page.trails.read().value_or(Roster::Name{});
+  Shared& shared = files.notes.shared;
+  shared.trails = earlier != nullptr ? earlier->notes.shared.trails : nullptr;
+  if (shared.trails == nullptr || shared.trails->name().key != name.key) {
+    if (SocketPermit::has_no_filter()) files.notes.trails = Trails(name, Access::kRead);
+    shared.trails = &files.notes.trails;
   }
-  if (!files.notes.shared.member && files.notes.shared.status != nullptr) files.handle.leave_trail_in(trail);
+  if (!shared.member && shared.status != nullptr) files.handle.leave_trail_in(shared.trails->own());
 }
 
 // It writes nothing.
@@ -107,18 +107,27 @@ Unobtrusive::~Unobtrusive() {
 }
 
 Tracker::Tracker(const std::filesystem::path& page)
-    : path_(std::filesystem::absolute(page)),
-      ceiling_(beside(page, kCeilingSuffix)),
+    : names_{std::filesystem::absolute(page), beside(page, kCeilingSuffix)},
       lender_(beside(page, kLenderSuffix)) {
+  const int failure = open_first(names_);
+  if (failure == 0) return;
+  // A second name counts only while the page has its first too.
+  const std::string second = beside(page, kCoveredSuffix);
+  if (platform::facts_of(second).st_nlink < 2 || platform::is_a_strangers(second) ||
+      open_first({second, second + kCeilingSuffix}) != 0)
+    throw std::system_error(failure, std::generic_category());
+}
+
+int Tracker::open_first(const Names& names) {
   MappedFiles first;
-  int failure = open(nullptr, kPatienceAtOpening / 2, first);
+  int failure = open(names, nullptr, kPatienceAtOpening / 2, first);
   // The agent answered, but is busy or between two pages.
   for (Nanos waited{}; failure == EBUSY && waited < kPatienceAtOpening / 2 - kRetry; waited += 2 * kRetry) {
     ::usleep(kRetry / std::chrono::microseconds{1});
-    failure = open(nullptr, kRetry, first);
+    failure = open(names, nullptr, kRetry, first);
   }
   if (failure == 0 || failure == EBUSY || failure == ENODEV) {
-    attach_trail(*first, nullptr);
+    attach_trails(*first, nullptr);
     Look seen;
     look_as_observer(*first, seen);
     first->handle.begin(seen);
@@ -129,8 +138,8 @@ Tracker::Tracker(const std::filesystem::path& page)
         first->notes.ceiling_file.st_ino != 0 && (first->notes.shared.status || can_do_without);
     failure = !whole ? ENODEV : seen.ceiling.present() ? 0 : ESTALE;
   }
-  if (failure != 0) throw std::system_error(failure, std::generic_category());
-  files_ = first.release();
+  if (failure == 0) files_ = first.release();
+  return failure;
 }
 
 Tracker::~Tracker() {
@@ -138,10 +147,10 @@ Tracker::~Tracker() {
     Unmap{}(const_cast<Files*>(std::exchange(each, each->notes.earlier)));
 }
 
-int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noexcept {
-  if (const int failure = Files::map(path_.c_str(), Access::kRead, earlier, result))
+int Tracker::open(const Names& names, const Files* earlier, Nanos patience, MappedFiles& result) noexcept {
+  if (const int failure = Files::map(names.page.c_str(), Access::kRead, earlier, result))
     return failure == ENODEV ? EINVAL : failure;
-  int failure = attach(*result, ceiling_.c_str(), {});
+  int failure = attach(*result, names.ceiling.c_str(), {});
   // Whatever keeps this process from writing the ceiling, it is the agent who knows the members.
   if (failure == 0 && result->notes.shared.member) return 0;
   // An observer loses nothing if it follows with no answer.
@@ -152,7 +161,7 @@ int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noe
     const Loan loan = borrow(lender_.c_str(), patience, result->notes.shared.counter);
     if (earlier == nullptr) socket_permit_.note_survival();
     if (loan.failure == EMFILE) return EMFILE;
-    if (loan.failure == 0) failure = attach_loan(*result, ceiling_.c_str(), loan.files);
+    if (loan.failure == 0) failure = attach_loan(*result, names.ceiling.c_str(), loan.files);
     if (loan.failure == ETIMEDOUT || failure == EBUSY) return unanswered;
   } else if (failure != 0 && result->notes.ceiling_file.st_ino != 0 && result->share_markers(*earlier)) {
     return 0;
@@ -218,7 +227,7 @@ bool Tracker::has_lost_its_name(const Files& mapped) const noexcept {
   const Unobtrusive unobtrusive;
   const bool hidden = mapped.notes.region_file.st_nlink == 0;
   struct stat named{};
-  if (::stat(hidden ? path_.c_str() : mapped.page.region.c_str(), &named) != 0) {
+  if (::stat(hidden ? names_.page.c_str() : mapped.page.region.c_str(), &named) != 0) {
     if (errno == ENOENT || errno == ENOTDIR) return true;
     return (hidden || errno == EACCES) && is_mapped_from_deleted_file(mapped.notes.region);
   }
@@ -239,13 +248,13 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
   const Unobtrusive unobtrusive;
   // The old file is still mapped, so no other can have its number. But one that was cut may be whole again.
   struct stat named{};
-  const bool found = ::stat(path_.c_str(), &named) == 0;
+  const bool found = ::stat(names_.page.c_str(), &named) == 0;
   if (lost && named.st_ino == failed_on_.load() && has_just_failed(from)) return &files() != &from;
   const bool same = platform::is_same_file(named, from.notes.page_file);
   if (found && (!same || lost)) {
     MappedFiles next;
     // A region that is being made whole again has no signal yet, so its claim has not been checked.
-    if (open(&from, kPatienceInARead, next) == 0 &&
+    if (open(names_, &from, kPatienceInARead, next) == 0 &&
         (!same || next->host_status().signal().present() || from.notes.shared.status == nullptr) &&
         adopt(from, next))
       return true;
@@ -263,7 +272,7 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
   look_as_observer(*next, first);
   // A handle that has had a time does not go back to having none.
   if (first.ended || (!first.terms.is_set() && from.handle.has_had_a_time())) return false;
-  attach_trail(*next, &from);
+  attach_trails(*next, &from);
   next->handle.take_over(from.handle, first.terms);
   if (had_consent(from, next->page, first.terms)) next->handle.release_if_far_ahead(first);
   // A ceiling that was cut short has kept nothing that it was told.

@@ -43,12 +43,19 @@ class Tracker {
   [[nodiscard]] Advice attend(const Files& from, const HandleState::Careful& read) noexcept;
 
  private:
+  struct Names {
+    std::string page;
+    std::string ceiling;
+  };
+
   // Also if the counter has gone back.
   [[nodiscard]] static bool has_passed(Nanos span, RawTime since, RawTime now) {
     return static_cast<std::uint64_t>((now - since).count()) >= static_cast<std::uint64_t>(span.count());
   }
 
-  [[nodiscard]] int open(const Files* earlier, Nanos patience, MappedFiles& result) noexcept;
+  [[nodiscard]] int open_first(const Names& names);
+  [[nodiscard]] int open(const Names& names, const Files* earlier, Nanos patience,
+                         MappedFiles& result) noexcept;
   [[nodiscard]] bool is_unattended(const HandleState::Careful& read);
   [[nodiscard]] bool has_lost_its_name(const Files& mapped) const noexcept;
   [[nodiscard]] bool has_just_failed(const Files& from) const;
@@ -63,8 +70,7 @@ class Tracker {
   std::atomic<Nanos> pause_{};         // From then until the next attempt at that file.
   std::atomic<HostTime> host_seen_{};  // The host's published time,
   std::atomic<RawTime> host_since_{};  // and when this handle first saw it.
-  std::string path_;
-  std::string ceiling_;
+  Names names_;
   std::string lender_;
   SocketPermit socket_permit_;
 };

@@ -176,7 +176,9 @@ Remains Writer::end() {
   const std::uint64_t generation = entry_.terms.generation;
   const bool fits = generation == 0 ? last.present() : last.names(generation);
   const bool counts = fits && last.foot() >= ceiling_.foot();
-  return {entry_, counts ? last : ceiling_, view_of(shared_, entry_.terms.markers)};
+  View view = view_of(shared_, entry_.terms.markers);
+  add_trail(shared_, entry_.terms, view);
+  return {entry_, counts ? last : ceiling_, view};
 }
 
 }  // namespace cotime::clock

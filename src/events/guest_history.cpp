@@ -106,6 +106,14 @@ void explain_until_synced(Claims& claims, Nanos since, const std::string& cause)
   claims.push_back({{since, until}, Claim::Rank::kExplained, cause});
 }
 
+// A line for SYNCED is logged up to a second after its round, but the record has the date.
+Nanos recorded_return(const Claims& claims, const Period& until_logged) {
+  const auto synced = std::ranges::find_if(claims, [&](const Claim& claim) {
+    return claim.rank == Claim::Rank::kSynced && claim.period.overlaps(until_logged);
+  });
+  return synced == claims.end() ? until_logged.until : std::max(until_logged.since, synced->period.since);
+}
+
 // One guest's lines so far.
 struct Thread {
   Nanos last_logged = Nanos::min();
@@ -118,7 +126,9 @@ struct Thread {
 // `own` is the time from the start of what the line tells until it was logged.
 void claim_by_line(Claims& claims, Thread& guest, const json& event, Nanos round, const Period& own) {
   const std::string cause = text_in(event, "cause");
-  if (event.contains("lost")) {
+  // No tally shows the loss of a boot's first lines.
+  const bool skips_the_end = !guest.open.empty() && text_in(event, "from") == "SYNCED";
+  if (event.contains("lost") || skips_the_end) {
     claims.push_back({{std::min(own.since, guest.last_logged), own.until}, Claim::Rank::kLost, "lines_lost"});
   } else if (!guest.open.empty()) {
     // An agent that died may have taken its line for SYNCED along.
@@ -137,8 +147,10 @@ void claim_by_line(Claims& claims, Thread& guest, const json& event, Nanos round
 }
 
 // The time of which each line speaks. One that leaves the guest outside SYNCED speaks until the next SYNCED,
-// and one that tells of lost lines speaks for all the time since the line before it.
-std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::string, Claims>& claims) {
+// and one that tells of lost lines speaks for the time since the line before it, if they may be `asked`
+// about.
+std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::string, Claims>& claims,
+                               const Period& asked) {
   std::map<std::string, Thread> guests;
   std::vector<Period> periods(events.size());
   for (std::size_t i = 0; i < events.size(); ++i) {
@@ -154,7 +166,8 @@ std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::st
     claim_by_line(its_claims, guest, event, round, own);
     const Nanos doubt = event.contains("age_ns") ? Nanos{} : kGreatestAge;
     periods[i].since = clamped(Int128{own.since.count()} - doubt.count());
-    if (event.contains("lost")) periods[i].since = std::min(periods[i].since, guest.last_logged);
+    if (event.contains("lost") && !not_good(its_claims, asked.within({guest.last_logged, own.since})).empty())
+      periods[i].since = std::min(periods[i].since, guest.last_logged);
 
     guest.last_logged = own.until;
     guest.last_round = round;
@@ -162,13 +175,13 @@ std::vector<Period> periods_of(const std::vector<json>& events, std::map<std::st
     if (text_in(event, "to") != "SYNCED") continue;
     if (text_in(event, "cause") != "agent_started") guest.last_return = round;
     guest.cause = Thread{}.cause;
+    const Nanos end = recorded_return(its_claims, {round, own.until});
     // Releases up to 0.4.0 named no guest.
-    for (Thread* const ended : {&guest, &guests[""]}) {
-      for (const std::size_t line : std::exchange(ended->open, {})) {
-        // The system clock may have been set back since.
-        periods[line].until =
-            std::max(own.until, clamped(number_in(events[line], "logged_utc_ns").value_or(0)));
-      }
+    std::ranges::copy(std::exchange(guests[""].open, {}), std::back_inserter(guest.open));
+    for (const std::size_t line : std::exchange(guest.open, {})) {
+      // The system clock may have been set back since.
+      const Nanos logged = clamped(number_in(events[line], "logged_utc_ns").value_or(0));
+      periods[line].until = logged > own.until ? logged : std::max(end, periods[line].since);
     }
   }
   for (const auto& [name, guest] : guests) {
@@ -191,7 +204,7 @@ History guest_history(const std::filesystem::path& state, const std::optional<st
   if (name)
     std::erase_if(events, [&](const json& event) { return event.value("guest", json(*name)) != *name; });
   note_lost_events(events);
-  const std::vector<Period> periods = periods_of(events, history.claims);
+  const std::vector<Period> periods = periods_of(events, history.claims, question.period);
   std::erase_if(history.claims, [&](const auto& guest) {
     return name ? guest.first != name : !overlaps(stays_of(guest.second), question.period);
   });

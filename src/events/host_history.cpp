@@ -10,6 +10,7 @@
 #include "events/ledger.h"
 #include "events/roll.h"
 #include "platform/file_facts.h"
+#include "regions/predecessors.h"
 #include "regions/regions.h"
 
 namespace cotime::events {
@@ -124,14 +125,64 @@ Periods times_away(const std::vector<Stretch>& record, const std::vector<Inciden
   return merged(std::move(away));
 }
 
+// The time before the guest's files begin, but for what they date. They are in the order of their writing,
+// whereas the earliest date may be that of a clock which was set back later.
+Periods before_its_files(const std::vector<Stretch>& record, const std::vector<Incident>& incidents,
+                         const Claims& claims, Nanos came) {
+  const auto first =
+      std::ranges::find_if(record, [](const Stretch& one) { return one.kind <= Stretch::Kind::kUnproved; });
+  if (first != record.end()) {
+    came = std::min(came, first->period.since);
+  } else if (!incidents.empty()) {
+    came = std::min(came, incidents.front().began_utc);
+  }
+  Periods dated{{came}};
+  for (const Claim& claim : claims) {
+    if (claim.rank > Claim::Rank::kLost) dated.push_back(claim.period);
+  }
+  return without({Period{}}, merged(std::move(dated)));
+}
+
 struct GuestHistory {
   std::vector<json> events;
+  std::vector<json> after_gaps;  // Later events, which tell of lines that the period may lack.
   Claims claims;
   Periods stays;
   Periods away;
+  Periods before_its_files;
   Periods before_rolls;
   bool left_before_rolls = false;  // Or may have, and no daemon noticed at the time.
 };
+
+void add_incidents(GuestHistory& history, const std::string& guest, const std::vector<Incident>& incidents,
+                   const Question& question, bool has_left) {
+  std::optional<Nanos> next_began;
+  for (std::size_t i = incidents.size(); i-- > 0;) {
+    const Incident& incident = incidents[i];
+    const Period period{
+        earliest_start(std::span(incidents).first(i), incident),
+        end_of(incident).value_or(std::max(next_began.value_or(Nanos::max()), incident.began_utc))};
+    add_claims(history.claims, incident, period.until);
+    if (incident.missed > 0)
+      history.claims.push_back({{period.since, incident.began_utc}, Claim::Rank::kLost, "lines_lost"});
+    // The guest may have been found gone by a clock that was set back to before its stay.
+    const bool is_disproved =
+        is_absence(incident.cause) && incident.is_open() && not_good(history.claims, question.period).empty();
+    const bool is_asked_about =
+        !is_disproved && speaks_of(question.period, incident, {incident.began_utc, period.until});
+    const Period gap = question.period.within({period.since, incident.began_utc});
+    if (question.last > 0 && (is_asked_about || !not_good(history.claims, gap).empty())) {
+      const bool needs_a_region = !is_absence(incident.cause) && incident.cause != kRegionDeleted;
+      (is_asked_about ? history.events : history.after_gaps)
+          .emplace_back(describe(incident))
+          .update({{"guest", guest},
+                   {"planned", is_planned(incident.cause)},
+                   {"goes_on", incident.is_open() && !next_began && !(has_left && needs_a_region)}});
+    }
+    if (incident.key.is_dropout) next_began = incident.began_utc;
+  }
+  std::ranges::reverse(history.events);
+}
 
 GuestHistory history_of(const std::string& guest, const fs::path& log, const fs::path& region,
                         const Question& question) {
@@ -150,25 +201,7 @@ GuestHistory history_of(const std::string& guest, const fs::path& log, const fs:
   const bool has_left =
       !region.empty() && fs::symlink_status(region, no_access).type() == fs::file_type::not_found;
 
-  std::optional<Nanos> next_began;
-  for (std::size_t i = incidents.size(); i-- > 0;) {
-    const Incident& incident = incidents[i];
-    const Period period{
-        earliest_start(std::span(incidents).first(i), incident),
-        end_of(incident).value_or(std::max(next_began.value_or(Nanos::max()), incident.began_utc))};
-    add_claims(history.claims, incident, period.until);
-    if (incident.missed > 0)
-      history.claims.push_back({{period.since, incident.began_utc}, Claim::Rank::kLost, "lines_lost"});
-    if (question.last > 0 && speaks_of(question.period, incident, period)) {
-      const bool needs_a_region = !is_absence(incident.cause) && incident.cause != kRegionDeleted;
-      history.events.emplace_back(describe(incident))
-          .update({{"guest", guest},
-                   {"planned", is_planned(incident.cause)},
-                   {"goes_on", incident.is_open() && !next_began && !(has_left && needs_a_region)}});
-    }
-    if (incident.key.is_dropout) next_began = incident.began_utc;
-  }
-  std::ranges::reverse(history.events);
+  add_incidents(history, guest, incidents, question, has_left);
   const bool is_logged =
       !incidents.empty() && is_absence(incidents.back().cause) && incidents.back().key.number > 0;
   history.left_before_rolls = (region.empty() || has_left) && !is_logged && !history.before_rolls.empty() &&
@@ -176,8 +209,10 @@ GuestHistory history_of(const std::string& guest, const fs::path& log, const fs:
                                 return one.kind == Stretch::Kind::kSynced && one.tag != 0;
                               });
   history.away = times_away(record, incidents);
-  history.stays =
-      without(!region.empty() && !has_left ? Periods{Period{}} : stays_of(history.claims), history.away);
+  const bool is_here = !region.empty() && !has_left;
+  history.before_its_files = before_its_files(record, incidents, history.claims,
+                                              is_here ? platform::birth_of(region) : Nanos::max());
+  history.stays = without(is_here ? Periods{Period{}} : stays_of(history.claims), history.away);
   return history;
 }
 
@@ -213,7 +248,8 @@ void end_stays_at_a_break(std::vector<GuestHistory>& histories, const Periods& r
 
 // The regions show by themselves that nobody has come or gone since the daemon last wrote.
 std::vector<Stretch> await_roll(const fs::path& logs, const fs::path& regions, const Question& question) {
-  if (regions.empty() || question.has_orphans) return await_record(roll_file(logs), question);
+  if (regions.empty() || question.has_orphans || regions::may_have_lost_a_vm(regions))
+    return await_record(roll_file(logs), question);
   return await_record(roll_file(logs), question, [&] {
     const Nanos now = utc_now();
     const std::size_t guests = regions::guest_names(regions).size();
@@ -256,6 +292,8 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
       });
     }
     std::ranges::move(history.events, std::back_inserter(all.events));
+    // The roll will show whether it was there then.
+    history.stays = without(history.stays, without(history.before_its_files, before_rolls));
     // The host is not asked about a guest that was away all the time, unless by its name.
     if (guest.empty() && !overlaps(history.stays, question.period)) continue;
     all.claims[guests[i]] = std::move(history.claims);
@@ -267,6 +305,10 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
     std::erase_if(all.unknown_guests, [&](const Period& gap) {
       return gap.since == Nanos::min() && gap.until < question.window().until;
     });
+  }
+  for (std::size_t i = 0; i < guests.size(); ++i) {
+    if (all.claims.contains(guests[i]) || !all.unknown_guests.empty())
+      std::ranges::move(histories[i].after_gaps, std::back_inserter(all.events));
   }
   std::ranges::stable_sort(all.events, {},
                            [](const json& event) { return event.at("began_utc_ns").get<std::int64_t>(); });

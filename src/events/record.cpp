@@ -256,12 +256,13 @@ std::optional<Stretch> take_look(std::vector<Stretch>& stretches) {
   return is_sane(look.period.since) && is_sane(look.period.until) ? std::optional{look} : std::nullopt;
 }
 
-// Only if the guest is new, or was seen to leave. The next report is still compared with the last stretch.
-void add_arrival(std::vector<Stretch>& stretches, Nanos utc) {
+// The next report is still compared with the last stretch.
+void add_arrival(std::vector<Stretch>& stretches, const Sighting& arrival) {
   const std::optional<Stretch> look = take_look(stretches);
-  const Stretch away{{look ? look->period.until + 1ns : Nanos::min(), utc}, Stretch::Kind::kAway};
-  if ((look ? look->counts.run == 0 : stretches.empty()) && !away.period.is_empty())
-    stretches.insert(stretches.end() - (stretches.empty() ? 0 : 1), away);
+  Stretch away{{look ? look->period.until + 1ns : Nanos::min(), arrival.utc}, Stretch::Kind::kAway};
+  const bool is_new_or_had_left = look ? look->counts.run == 0 : stretches.empty();
+  if (!is_new_or_had_left) away.period = away.period.within({arrival.away_since});
+  if (!away.period.is_empty()) stretches.insert(stretches.end() - (stretches.empty() ? 0 : 1), away);
   if (look) stretches.push_back(*look);
 }
 
@@ -411,7 +412,7 @@ bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& a
 
 void extend(std::vector<Stretch>& stretches, const Sighting& sighting) {
   if (sighting.roll) return add_roll(stretches, *sighting.roll);
-  if (sighting.is_arrival) return add_arrival(stretches, sighting.utc);
+  if (sighting.is_arrival) return add_arrival(stretches, sighting);
   std::optional<Stretch> look = take_look(stretches);
   const bool has_passes = is_of_boot(look, sighting.boot);
   if (sighting.boot.id != 0) look = next_look(stretches, look, sighting);

@@ -110,10 +110,11 @@ struct Sighting {
   Reason outside = Reason::kNone;  // Why the guest is not SYNCED now.
   std::uint32_t dropout = 0;
   Boot boot;
-  records::Dated reference;  // Also where there is no account.
-  bool has_left = false;     // So no later step of the system clock is in its time.
-  std::optional<Roll> roll;  // In place of all that, for a look at the whole host.
-  bool is_arrival = false;   // Likewise, for a guest whose region was not yet there at `utc`.
+  records::Dated reference;         // Also where there is no account.
+  bool has_left = false;            // So no later step of the system clock is in its time.
+  std::optional<Roll> roll;         // In place of all that, for a look at the whole host.
+  bool is_arrival = false;          // Likewise, for a guest whose region was not yet there at `utc`.
+  Nanos away_since = Nanos::max();  // At the latest, if nobody saw that guest leave.
 };
 
 // Whether a record would be the same without `one`, if it got the two on either side.

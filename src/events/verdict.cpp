@@ -145,6 +145,12 @@ std::vector<Part> judge(const Claims& claims, const Period& window) {
   }
 }
 
+Periods not_good(const Claims& claims, const Period& window) {
+  if (window.is_empty()) return {};
+  return periods_where(judge(claims, window),
+                       [](const Part& part) { return part.verdict != Verdict::kGood; });
+}
+
 Periods unaccounted(const Claims& claims, Period window, bool lists_any) {
   const Periods watched = periods_where(claims, [](const Claim& claim) {
     return claim.rank == Rank::kSynced || claim.rank == Rank::kUnproved;
@@ -168,9 +174,7 @@ Periods unaccounted(const Claims& claims, Period window, bool lists_any) {
            claim.cause == name(Reason::kOldPage);
   });
   if (first_synced > Nanos::min()) untold.push_back({.until = first_synced - 1ns});
-  const Periods not_good =
-      periods_where(judge(claims, window), [](const Part& part) { return part.verdict != Verdict::kGood; });
-  return without(not_good, without(told, merged(std::move(untold))));
+  return without(not_good(claims, window), without(told, merged(std::move(untold))));
 }
 
 Periods stays_of(const Claims& claims) {

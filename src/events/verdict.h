@@ -51,6 +51,8 @@ struct Part {
 // All of `window`, in order. Neighbours differ.
 [[nodiscard]] std::vector<Part> judge(const Claims& claims, const Period& window);
 
+[[nodiscard]] Periods not_good(const Claims& claims, const Period& window);
+
 // The parts of `window` that are not good, and of which the log's lines for that window are not the whole
 // story. So with no such line, or none listed, none is left only if all is good. A window with no start
 // begins with the first SYNCED.

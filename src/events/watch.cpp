@@ -16,8 +16,11 @@ using records::GuestReport;
 // The times of a clock that has yet to reach this timescale count back from its report, taken as new, and
 // are put right when the dropout ends.
 Nanos utc_of(HostTime time, const GuestReport& report, const Moment& now) {
-  const bool comparable = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced ||
-                          clock::names_timescale(report.epoch, now.timescale);
+  // A new timescale often has the old one's times. It has not if they put the report before the host's boot.
+  const bool may_fit = monitor::saturating_difference(now.reference.value_or(report.time), report.time) <=
+                       now.utc - now.boot.utc;
+  const bool was_right = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced;
+  const bool comparable = clock::names_timescale(report.epoch, now.timescale) || (was_right && may_fit);
   const Nanos age =
       monitor::saturating_difference(comparable ? now.reference.value_or(report.time) : report.time, time);
   return now.utc - std::max(age, Nanos::zero());  // Whatever the guest says, nothing begins after it is seen.
@@ -94,10 +97,15 @@ std::optional<Fact> fact_in(const nlohmann::json& entry) try {
 }
 
 std::vector<Fact> Watch::observe(const Look& look) {
-  // A blank region is not the one that it was SYNCED in. But one look may come just after a cut, or just
+  // A region that stays blank has lost its guest. One look alone may come just after a cut, or just
   // before a running agent's first report in its next region.
   const bool was_blank = std::exchange(is_blank_, look.condition.state == State::kAbsent);
-  if (was_blank && is_blank_ && last_synced_) return found_gone(look.now.utc, kGuestStopped);
+  if (was_blank && is_blank_ && last_synced_) {
+    if (!has_had_a_report_) return found_gone(look.now.utc, kGuestStopped);
+    end_synced(kRegionDeleted);  // It was cut short, and lengthened again.
+    return take_news();
+  }
+  has_had_a_report_ |= !is_blank_;
   const GuestReport* const report = report_in(look);
   if (report == nullptr) return {};
   if (last_synced_ && last_synced_->next.boot != report->first_agent_id) end_synced(kGuestRebooted);
@@ -146,6 +154,7 @@ std::vector<Fact> Watch::observe_deleted(const Look& look) {
 }
 
 std::vector<Fact> Watch::region_replaced(const Look& last_words) {
+  has_had_a_report_ = false;
   copy_last_words(last_words);
   return take_news();
 }
@@ -163,9 +172,7 @@ std::vector<Fact> Watch::found_gone(Nanos utc, std::string_view cause) {
   return take_news();
 }
 
-void Watch::log_has_changed() {
-  std::erase_if(last_facts_, [](const Fact& fact) { return fact.kind == Fact::Kind::kSynced; });
-}
+void Watch::log_has_changed() { last_facts_.clear(); }
 
 // A region that is let go has been made void, so only its report still means anything.
 void Watch::copy_last_words(const Look& last_words) {

@@ -67,7 +67,7 @@ class Watch {
   // Empty unless the guest was SYNCED at the last look.
   [[nodiscard]] const std::optional<LastSynced>& last_synced() const { return last_synced_; }
 
-  // A restore may have reopened a line. So the next look says again that the guest is SYNCED, if it is.
+  // A restore may have reopened a line. So the next look tells all that it shows, as a new daemon's does.
   void log_has_changed();
 
   // Each returns what the last look did not show.
@@ -88,7 +88,8 @@ class Watch {
   std::vector<Fact> last_facts_;
   std::optional<LastSynced> last_synced_;
   Nanos outside_since_ = Nanos::max();
-  bool is_blank_ = false;  // At the last look, no agent had reported in the region.
+  bool has_had_a_report_ = false;  // This very region.
+  bool is_blank_ = false;          // At the last look, no agent had reported in the region.
 };
 
 }  // namespace cotime::events

@@ -59,7 +59,8 @@ bool is_left_over(const Options& options) try {
       exists(region) && regions::map_unchecked<transport::GuestRegion>(region, platform::Access::kRead)
                                 .as<records::Claim>(records::kClaimOffset)
                                 .boot != 0;
-  return had_a_clock && regions::is_in_use(options.regions, options.name, 500ms) == false;
+  // Nobody can tell once this agent has the region. A new region would wait for a late daemon too.
+  return had_a_clock && regions::is_in_use(options.regions, options.name, 500ms, 1500ms) == false;
 } catch (const std::runtime_error&) {
   return false;
 }

@@ -68,7 +68,7 @@ class CalibrationKeeper final : public Service {
                      automatic_.due(report, stored_calibration(), Steady::now(), steering_);
     if (automatic_.has_turn(due, port_, Steady::now())) {
       try {
-        draft(steering_.taken_out_of(report.sync.to_store()));
+        draft(steering_.taken_out_of(report.sync.to_store(), stored_calibration()));
       } catch (const std::runtime_error& error) {
         spdlog::error("calibration: not saved: {}", error.what());
       }
@@ -156,7 +156,7 @@ class CalibrationKeeper final : public Service {
       port_ = host->port;
       boot_of_all_ = rounds::boot_of_all(*host);
       steering_limit_ppm_ = host->steering_limit_ppm;
-      steering_ = HostSteering{*host};
+      steering_.note(*host, Steady::now());
       host_shortfalls_ = host->shortfalls;
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
     }
@@ -185,6 +185,7 @@ class CalibrationKeeper final : public Service {
     timescale_ = timescale;
     arrived_ = Steady::now();
     adopted_version_ = 0;
+    steering_ = {};
     first_draft_ = last_draft_ = 0;
   }
 
@@ -263,7 +264,7 @@ class CalibrationKeeper final : public Service {
       // Just after an outage, a second of evidence may be two rounds, of which one was stalled.
       return frequency_is_proved(report) || Steady::now() > lacked + kMoreRounds;
     });
-    if (is_measured(report)) return steering_.taken_out_of(report.sync.to_store());
+    if (is_measured(report)) return steering_.taken_out_of(report.sync.to_store(), stored_calibration());
     require_both_read("its copy may be newer");
     if (const auto stored = stored_calibration()) return *stored;
     throw std::runtime_error("nothing has been learned yet");

@@ -42,14 +42,32 @@ constexpr double kProvedPpb = 2000;
 // A frequency is stored against the host's unsteered clock, since the reference's steering will not last.
 class HostSteering {
  public:
-  HostSteering() = default;
-  explicit HostSteering(const records::HostInfo& host)
-      : share_(host.steering_ppm * 1e-6), doubt_ppb_(host.steering_doubt_ppm * 1000) {}
+  using Time = std::chrono::steady_clock::time_point;
+
+  void note(const records::HostInfo& host, Time now) {
+    share_ = host.steering_ppm * 1e-6;
+    doubt_ppb_ = host.steering_doubt_ppm * 1000;
+    if (!is_measured()) return;
+    if (!renewed_ || now - *renewed_ >= kLongestLag) {
+      const Range present{share_, share_};
+      lately_ = renewed_ ? next_ : present;
+      next_ = present;
+      renewed_ = now;
+    }
+    for (Range* const range : {&lately_, &next_})
+      *range = {std::min(range->low, share_), std::max(range->high, share_)};
+  }
 
   [[nodiscard]] bool is_measured() const { return doubt_ppb_ <= kProvedPpb; }
 
-  [[nodiscard]] Calibration taken_out_of(Calibration learned) const {
+  // The guest's estimate follows a change of steering later than the host's does. So a stored frequency stays
+  // while recent changes can explain the difference.
+  [[nodiscard]] Calibration taken_out_of(Calibration learned,
+                                         const std::optional<Calibration>& stored) const {
     learned.frequency_ppb += (1e9 + learned.frequency_ppb) * share_;
+    const double explained_ppb = 2 * (lately_.high - lately_.low) * 1e9;  // An estimate may overshoot.
+    if (stored && std::abs(learned.frequency_ppb - stored->frequency_ppb) < explained_ppb)
+      learned.frequency_ppb = stored->frequency_ppb;
     return learned;
   }
   [[nodiscard]] Calibration put_into(Calibration stored) const {
@@ -58,8 +76,18 @@ class HostSteering {
   }
 
  private:
+  struct Range {
+    double low = 0;
+    double high = 0;
+  };
+
+  static constexpr std::chrono::minutes kLongestLag{1};
+
   double share_ = 0;
   double doubt_ppb_ = 0;
+  Range lately_;  // Of `share_`, since the renewal before last.
+  Range next_;
+  std::optional<Time> renewed_;
 };
 
 // Saving unasked: early once, then ever more rarely, and only what has changed.
@@ -73,7 +101,7 @@ class AutomaticSaves {
         report.sync.evidence_span < kLeastEvidence || !steering.is_measured()) {
       return false;
     }
-    const Calibration present = steering.taken_out_of(report.sync.to_store());
+    const Calibration present = steering.taken_out_of(report.sync.to_store(), stored);
     return !stored || std::abs(present.frequency_ppb - stored->frequency_ppb) >= kChangePpb ||
            std::abs(present.asymmetry_ns - stored->asymmetry_ns) >= kChangeNs;
   }

@@ -125,6 +125,18 @@ fs::path find_ring(const fs::path& root) {
   return rings.size() == 1 ? rings.front() : fs::path{};
 }
 
+// Once they have made a plain disk of a pmem device, only mount-region can show its region.
+bool drivers_are_to_come(const fs::path& root) {
+  auto devices = qemu_devices(root, kVirtioPmem);
+  for (const fs::path& disk : platform::entries_of(root / "sys/block")) {
+    std::error_code gone;
+    const fs::path place = fs::read_symlink(disk, gone);
+    std::erase_if(devices,
+                  [&](const fs::path& device) { return std::ranges::count(place, device.filename()) != 0; });
+  }
+  return !devices.empty();
+}
+
 void let_all_read(const fs::path& file) {
   using fs::perms;
   fs::permissions(file, perms::owner_read | perms::owner_write | perms::group_read | perms::others_read);
@@ -151,7 +163,7 @@ DevicePaths await_devices(const fs::path& root) {
     try {
       return claim_devices(root);
     } catch (const std::runtime_error&) {
-      if (waited >= kPatience || qemu_devices(root, kVirtioPmem).empty()) throw;
+      if (waited >= kPatience || !drivers_are_to_come(root)) throw;
     }
     platform::sleep_for(kStep);
   }

@@ -48,6 +48,12 @@ records::LastStanding last_set(const records::GuestReport& report) {
   return {report.time, report.synced_until, report.epoch};
 }
 
+void shift(records::WrongStretches& wrong, Nanos step) {
+  if (wrong.count == 0) return;
+  wrong.from += step;
+  wrong.until += step;
+}
+
 }  // namespace
 
 Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
@@ -250,12 +256,13 @@ void Statistics::count_round(const clock::ClockModel& before, clock::ClockModel 
   follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
   report_.unbooked += beyond_the_clock(now, elapsed, circumstances.disruption);
   book(total_before, next, elapsed);
-  if (inherited_ && published_.ceiling == Status::kUnsynced && fresh.status != Status::kUnsynced)
+  if (inherited_ && published_.ceiling == Status::kUnsynced && fresh.status != Status::kUnsynced) {
     bridge_lost_page(next, fresh.time);
-  // Dropouts are dated by a clock that was right, so a step within their timescale moves none.
-  if (ever_synced_ && !clock::names_timescale(before.epoch, next.epoch) &&
-      before.ceiling != Status::kUnsynced)
+  } else if (ever_synced_ && !clock::names_timescale(before.epoch, next.epoch) &&
+             before.ceiling != Status::kUnsynced) {
+    // Dropouts are dated by a clock that was right, so a step within their timescale moves none.
     follow_epoch(fresh.time - aged.time);
+  }
   if (fresh.status != Status::kUnsynced) keep_dates_before(fresh.time);
   if (is_synced) {
     end_dropout(clock::time_at(next, in_force), in_force);
@@ -334,8 +341,7 @@ void Statistics::note_utc(const UtcOffset& utc) {
     if (answered_ && clock::names_timescale(answered_->epoch, utc_->timescale))
       answered_ = {published_.epoch, answered_->time + step};
   } else if (before_alarm_) {
-    report_.wrong.from += step;
-    report_.wrong.until += step;
+    shift(report_.wrong, step);
   }
   utc_ = utc;
   moved_since_utc_ = {};
@@ -413,8 +419,7 @@ void Statistics::end_dropout(HostTime ended, RawTime now) {
 void Statistics::follow_epoch(Nanos step) {
   before_alarm_.reset();
   for (records::Dropout& dropout : report_.history.recent) dropout.began += step;
-  report_.wrong.from += step;
-  report_.wrong.until += step;
+  shift(report_.wrong, step);
   confirmed_ += step;
   moved_since_utc_ += step;
 }

@@ -79,7 +79,8 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publ
   const std::optional<sync::Evidence> kept = keeper_.recall(area);
   std::optional<sync::Memory> memory = keeper_.recall_memory(area);
   if (!memory && !kept && writer.had_earlier_page())
-    memory = {.failures = noted_failures(options, *region_, writer.boot(), writer.has_lost_its_notes())};
+    memory = {.failures =
+                  noted_failures(options, *region_, writer.former_boot(), writer.has_lost_its_notes())};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
   take_over_consent(*region_, writer);
   if (const auto earlier = earlier_report(*link_, writer);

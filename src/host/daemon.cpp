@@ -184,6 +184,7 @@ void run_daemon(const Options& options) {
     const ReferenceState state = responders.report().reference;
     if (info.reference != state) log_reference(state);
     info.reference = state;
+    lookout.hear(*responders.system_clock().source_answers());
     lookout.look(info, *responders.port_table(), folder.only_guests_changed());
     folder.note_reference(info.timescale, reference.code());
     for (const auto& service : services) service->tick();

@@ -57,7 +57,7 @@ struct ReferenceEvidence {
 };
 
 struct RateEvidence {
-  std::int64_t reference = 0;  // Its code.
+  std::uint64_t timescale = 0;
   ReferenceRate rate;
 };
 

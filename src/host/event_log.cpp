@@ -203,6 +203,7 @@ class EventLog final : public Service {
   // A region may have been made a little before the look that missed it, or long before this daemon began.
   void note_arrivals(std::vector<GuestView> since_last_look) {
     const Nanos missed = utc_now() - (read_clock(CLOCK_BOOTTIME) - std::exchange(looked_, called_));
+    const Nanos started = utc_now() - (read_clock(CLOCK_BOOTTIME) - context_.found.at);
     add_regions(since_last_look, guests_);
     std::optional<regions::ListedFiles> listed;
     for (const GuestView& guest : since_last_look) {
@@ -212,8 +213,9 @@ class EventLog final : public Service {
       if (!listed) listed.emplace(context_.options.regions);
       if (listed->has_lost_one_of(guest.region->path())) continue;  // Its applications may never have left.
       const bool is_dated = looks_ == 0 || made != Nanos{};
-      writer_.add_sighting(guest.name,
-                           {.utc = is_dated ? std::min(made, missed) : missed, .is_arrival = true});
+      writer_.add_sighting(guest.name, {.utc = is_dated ? std::min(made, missed) : missed,
+                                        .is_arrival = true,
+                                        .away_since = looks_ > 0 ? started : Nanos::max()});
     }
   }
 

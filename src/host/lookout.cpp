@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/sleep_hook.h"
+#include "records/claim.h"
 #include "records/marking.h"
 #include "regions/folder_lock.h"
 #include "transport/marking.h"
@@ -40,9 +41,9 @@ ReferenceRate::Sighting sighting_of(const Reference& reference) {
   return std::ranges::min(tries, {}, [](const auto& each) { return each.after - each.before; });
 }
 
-ReferenceRate first_rate(const Reference& reference) {
+ReferenceRate first_rate(const Reference& reference, std::uint64_t timescale) {
   const auto noted = reference.news().notes->rate.read();
-  return noted && noted->reference == reference.code() ? noted->rate : ReferenceRate{sighting_of(reference)};
+  return noted && noted->timescale == timescale ? noted->rate : ReferenceRate{sighting_of(reference)};
 }
 
 }  // namespace
@@ -53,7 +54,7 @@ Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t hos
       machine_(suspend_notice_, platform::MachineWatch::Cpus::kWatched),
       timescale_(options, reference, host_id),
       declared_ppm_(options.steering_limit_ppm),
-      rate_(first_rate(reference)),
+      rate_(first_rate(reference, timescale_.id())),
       counter_(options),
       accountant_(reference.steered(), reference.settable()) {}
 
@@ -104,10 +105,15 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool fo
   if (news.cpu_started) spdlog::warn("a CPU came online, which can move the TSCs of VMs; they are marked");
 }
 
+void Lookout::hear(const SourceAnswers& answers) {
+  if (const auto answer = answers.read(); answer && !reference_.is_device())
+    lasting_ppm_ = answer->lasting_ppm;
+}
+
 void Lookout::measure_steering(records::HostInfo& info) {
   const bool troubled = info.reference != ReferenceState::kFine || trouble_ != ReferenceState::kFine;
-  rate_.note(sighting_of(reference_), declared_ppm_, troubled);
-  reference_.news().notes->rate.write({reference_.code(), rate_});
+  rate_.note(sighting_of(reference_), declared_ppm_, troubled, lasting_ppm_);
+  reference_.news().notes->rate.write({timescale_.id(), rate_});
   info.steering_limit_ppm = rate_.limit_ppm(declared_ppm_);
   info.steering_ppm = rate_.present().ppm;
   info.steering_doubt_ppm = rate_.present().doubt_ppm;
@@ -130,7 +136,11 @@ void Lookout::tell(const Member& member) const {
       host_status.reference != reference_.code())
     host_status.serve(timescale_.id(), reference_.code());
   // If the region is in fact being removed, it is voided again when it has gone.
-  if (signal.voided() && !member.mapping->replaced()) host_status.signal_word &= ~records::Signal::kVoid;
+  if (signal.voided() && !member.mapping->replaced()) {
+    auto& claim = member.mapping->as<records::Claim>(records::kClaimOffset);
+    claim.put_back = claim.page.load();
+    host_status.signal_word &= ~records::Signal::kVoid;
+  }
 
   if (trouble_ == ReferenceState::kSuspended || trouble_ == ReferenceState::kTscWithdrawn) {
     if (!signal.held()) trouble_is_ahead_ ? host_status.hold_warning() : host_status.hold_alarm();

@@ -9,6 +9,7 @@
 #include "host/port_table.h"
 #include "host/reference.h"
 #include "host/reference_watch.h"
+#include "host/time_source.h"
 #include "host/timescale.h"
 #include "platform/machine_watch.h"
 #include "platform/stop_signal.h"
@@ -29,6 +30,9 @@ class Lookout {
   // guests' entries have changed in the folder of regions.
   void look(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet = false);
 
+  // What the time daemon has said of the system clock, for the next look.
+  void hear(const SourceAnswers& answers);
+
   // Tells newcomers what the last look found.
   void welcome(std::span<const Member> newcomers);
 
@@ -41,6 +45,7 @@ class Lookout {
   platform::MachineWatch machine_;
   TimescaleKeeper timescale_;
   double declared_ppm_;
+  double lasting_ppm_ = NAN;
   ReferenceRate rate_;  // The counter takes some ms to start, over which the first rate is measured.
   HostCounter counter_;
   Accountant accountant_;

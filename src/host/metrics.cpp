@@ -23,7 +23,8 @@ class Collector {
 
   std::vector<prometheus::MetricFamily> collect() {
     std::unique_lock context_lock(context_mutex_);
-    if (context_ == nullptr) return {};
+    // An empty page would say that every guest has gone.
+    if (context_ == nullptr) throw std::runtime_error("the daemon is stopping");
     const std::vector<GuestView> views = context_->monitored();
     const DaemonReport daemon = context_->report();
     const auto translation = context_->translation();

@@ -1,5 +1,7 @@
 #include "host/orphans.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 #include <utility>
@@ -70,6 +72,10 @@ bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
   if (is_over) {
     strays_ = search_.get();
     next_search_ = now + kLookAtLaunches;
+    if (doubts_the_record_ && !strays_.may_be_more && strays_.guests.empty() &&
+        regions::may_have_lost_a_vm(regions_))
+      spdlog::warn(
+          "a VM may have lost its region unseen; the host's audit is unknown until root's `mark --all`");
   }
   if (!search_.valid() && now >= next_search_ && (strays_.may_be_more || !strays_.guests.empty()))
     search_ = start_search(regions_);
@@ -78,7 +84,7 @@ bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
 
 bool Orphans::may_have_more() const {
   const std::scoped_lock lock(mutex_);
-  return strays_.may_be_more;
+  return strays_.may_be_more || doubts_the_record_;
 }
 
 void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refused,
@@ -100,6 +106,7 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
       refused.empty() && !has_searched)
     return;
   next_look_ = now + kLookAtLaunches;
+  doubts_the_record_ = doubts_the_record_ && regions::may_have_lost_a_vm(regions_);
 
   std::set<std::string> unended = vm::launched_without_region(regions_);
   unended.insert(strays_.guests.begin(), strays_.guests.end());

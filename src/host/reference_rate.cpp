@@ -28,13 +28,19 @@ ReferenceRate::Measured rate_between(const ReferenceRate::Sighting& from, const 
 
 }  // namespace
 
-void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool troubled) {
+void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool troubled, double lasting_ppm) {
   const Nanos now = sighting.after;
   present_ = rate_between(base_, sighting);
   const double apart = std::abs(present_.ppm - usual_.ppm);
   const double doubt = present_.doubt_ppm + usual_.doubt_ppm;
   const bool departs = apart - doubt > 2 * declared_ppm;
   const Nanos kept = left_ - usual_since_;
+  const double slew = std::abs(present_.ppm - lasting_ppm);
+  // The answer may come only after the trouble, or after the daemon's start.
+  if (troubled) slew_ppm_ = 0;
+  if ((troubled || now - present_since_ < kLastingRate) &&
+      slew - present_.doubt_ppm > 2 * declared_ppm + slew_ppm_)
+    slew_ppm_ = slew + present_.doubt_ppm;
   if (troubled) {
     base_ = next_base_ = sighting;
     present_since_ = now;
@@ -46,11 +52,14 @@ void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool tro
   }
   if (rate_between(next_base_, sighting).doubt_ppm < kWellMeasuredPpm)
     base_ = std::exchange(next_base_, sighting);
-  if (departure_ppm_ != 0 && now - present_since_ < std::max(kept, kLastingRate)) return;
+  // A slew may end with no trouble, and an answer may have been from before a correction.
+  if (slew + present_.doubt_ppm <= 2 * declared_ppm) slew_ppm_ = 0;
+  if (apart + doubt <= 2 * declared_ppm) departure_ppm_ = 0;
+  if (departure_ppm_ + slew_ppm_ != 0 && now - present_since_ < std::max(kept, kLastingRate)) return;
   // With no trouble since the usual rate was served, a departure is one that the watch has yet to report.
   if (departs && present_since_ < left_) return;
   if (departs) usual_since_ = present_since_;
-  departure_ppm_ = 0;
+  departure_ppm_ = slew_ppm_ = 0;
   usual_ = present_;
   left_ = now;
 }

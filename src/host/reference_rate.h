@@ -6,6 +6,7 @@
 // the new one has outlasted the old. See journal/bugs/slew-is-served-and-saved.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/kernel_clocks.h"
@@ -29,15 +30,22 @@ class ReferenceRate {
 
   ReferenceRate() = default;
   explicit ReferenceRate(const Sighting& first)
-      : base_(first), next_base_(first), usual_since_(first.after), left_(first.after) {}
+      : base_(first),
+        next_base_(first),
+        usual_since_(first.after),
+        left_(first.after),
+        present_since_(first.after) {}
 
-  // While the reference is `troubled`, each rate is measured from the sighting before.
-  void note(const Sighting& sighting, double declared_ppm, bool troubled);
+  // While the reference is `troubled`, each rate is measured from the sighting before. `lasting_ppm` is
+  // the rate that the time daemon lately meant to keep, or NaN. It can only widen the limit.
+  void note(const Sighting& sighting, double declared_ppm, bool troubled, double lasting_ppm);
 
   [[nodiscard]] const Measured& present() const { return present_; }
 
-  // It changes only in a trouble, and once when the present rate has become the usual one.
-  [[nodiscard]] double limit_ppm(double declared_ppm) const { return declared_ppm + departure_ppm_ / 2; }
+  // It changes only in a trouble, and when the present rate turns out to be a slew or to last.
+  [[nodiscard]] double limit_ppm(double declared_ppm) const {
+    return declared_ppm + std::max(departure_ppm_, slew_ppm_) / 2;
+  }
 
  private:
   Sighting base_;
@@ -45,6 +53,7 @@ class ReferenceRate {
   Measured present_;
   Measured usual_;
   double departure_ppm_ = 0;  // From the usual rate. 0 if the limit explains it.
+  double slew_ppm_ = 0;       // Likewise, from the lasting rate.
   Nanos usual_since_{};
   Nanos left_{};  // When the usual rate was last served.
   Nanos present_since_{};

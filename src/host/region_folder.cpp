@@ -209,7 +209,7 @@ void RegionFolder::admit(const std::string& name) {
   faults_.assigned(member.port, name);
   // Each line starts a thread, which would double the time that a restart takes.
   if (!starting_) spdlog::info("guest {} joined on port {}", name, member.port);
-  holders_.admit(member, std::move(file));
+  holders_.admit(member, std::move(file), *allow_list_);
   port_table_.members.push_back(std::move(member));
 }
 

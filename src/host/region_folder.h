@@ -76,7 +76,7 @@ class RegionFolder {
   platform::Descriptor notes_;
   std::unique_ptr<regions::AllowList> allow_list_;
   PortTable port_table_;
-  RegionHolders holders_;
+  RegionHolders holders_{folder_};
   std::uint64_t admissions_ = 0;
   std::map<std::string, monitor::Trouble> refusals_;  // By guest; each is logged once, and tried again.
   monitor::Trouble ring_refusal_;

@@ -24,7 +24,7 @@ rlimit limit_of_descriptors() {
 // Its agent had not seen the last handle leave the files of an earlier loss.
 bool had_stragglers(const Member& member) {
   const auto report = member.region().report.read();
-  return report && report->all_followed == HostTime::max();
+  return !report || report->all_followed == HostTime::max();
 }
 
 }  // namespace
@@ -37,7 +37,20 @@ void RegionHolders::make_room() {
       ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_max, kMaxGuests + kSpareDescriptors) - 1)};
 }
 
-void RegionHolders::admit(const Member& member, platform::Descriptor file) {
+RegionHolders::RegionHolders(const std::filesystem::path& folder)
+    : at_start_(folder), has_missed_a_loss_(regions::lists_a_lost_region(folder)) {}
+
+bool RegionHolders::has_seen_all_of(const Member& member) const {
+  return !has_missed_a_loss_ && !at_start_.has_lost_one_of(member.mapping->path());
+}
+
+bool RegionHolders::awaits_one_of(const Member& member) const {
+  return std::ranges::any_of(lost_, [&](const Lost& lost) { return lost.member.name == member.name; });
+}
+
+void RegionHolders::admit(const Member& member, platform::Descriptor file, regions::AllowList& record) {
+  // Its agent may have noted a loss that is over, or that of a region which went before it was served.
+  if (has_seen_all_of(member) && !awaits_one_of(member)) record.withdraw_doubt(*member.mapping);
   // It is back, perhaps under another name.
   std::erase_if(lost_, [&](const Lost& lost) {
     const auto earlier = files_.find(lost.member.serial);
@@ -62,10 +75,12 @@ std::optional<bool> RegionHolders::is_held(const Member& member) const {
 void RegionHolders::lose(const Member& member, regions::AllowList& record) {
   const bool had_notice = member.region().host_status.signal().voided();
   record.note_loss(*member.mapping, had_notice);
+  has_missed_a_loss_ |= !files_.contains(member.serial);
   if (files_.contains(member.serial)) lost_.push_back({member, had_notice});
 }
 
 void RegionHolders::follow(regions::AllowList& record) {
+  std::vector<Member> freed;
   for (auto lost = lost_.begin(); lost != lost_.end();) {
     const Member member = lost->member;
     // One that is only cut short may be opened at any moment.
@@ -78,14 +93,18 @@ void RegionHolders::follow(regions::AllowList& record) {
     }
     lost = lost_.erase(lost);
     files_.erase(member.serial);
+    has_missed_a_loss_ |= !held.has_value();
     if (!held.has_value()) continue;
     record.end_loss(*member.mapping);
-    const bool has_another =
-        lost_.empty()
-            ? had_stragglers(member) && regions::has_lost_a_region(member.mapping->path().parent_path())
-            : std::ranges::any_of(lost_, [&](const Lost& other) { return other.member.name == member.name; });
-    if (!has_another) record.clear_guest(*member.mapping);
+    if (!awaits_one_of(member)) freed.push_back(member);
   }
+  const auto is_doubted = [this](const Member& member) {
+    return !has_seen_all_of(member) && had_stragglers(member);
+  };
+  if (std::ranges::any_of(freed, is_doubted) &&
+      regions::has_lost_a_region(freed.front().mapping->path().parent_path()))
+    std::erase_if(freed, is_doubted);
+  for (const Member& member : freed) record.clear_guest(*member.mapping);
 }
 
 std::set<std::string> RegionHolders::stranded() const {

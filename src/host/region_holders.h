@@ -20,7 +20,9 @@ class RegionHolders {
   // Call it before any thread. Each growth of a shared table of descriptors takes milliseconds.
   static void make_room();
 
-  void admit(const Member& member, platform::Descriptor file);
+  explicit RegionHolders(const std::filesystem::path& folder);
+
+  void admit(const Member& member, platform::Descriptor file, regions::AllowList& record);
   // As Mapping::restore().
   void restore(const Member& member) const;
 
@@ -40,6 +42,12 @@ class RegionHolders {
     bool had_notice = false;
   };
 
+  // Whether each lost region of that guest's that was ever served is in `lost_`, or has been found free.
+  [[nodiscard]] bool has_seen_all_of(const Member& member) const;
+  [[nodiscard]] bool awaits_one_of(const Member& member) const;
+
+  regions::ListedFiles at_start_;
+  bool has_missed_a_loss_;
   std::map<std::uint64_t, platform::Descriptor> files_;  // By serial.
   std::vector<Lost> lost_;
 };

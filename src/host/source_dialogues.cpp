@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/kernel_clocks.h"
+
 namespace cotime::host {
 namespace {
 
@@ -197,27 +199,29 @@ SourceState SyncWatch::judge(const PtpReport& report, Nanos now) {
   return gap_ == Nanos{} ? SourceState::kUnknown : SourceState::kFollowing;
 }
 
-TimeSource ask_chronyd(Peer& chronyd, ChronySources counted) {
+ChronyReport ask_chronyd(Peer& chronyd, ChronySources counted) {
   constexpr ChronyCommand kTracking{33, 5, 104};
   constexpr std::uint32_t kItself = 0x7F7F0101;  // With the directive `local`.
   constexpr std::uint16_t kUnsynchronized = 3;
   if (const SourceState state = state_of_selected_source(chronyd, counted); state != SourceState::kFollowing)
-    return {state};
+    return {{state}};
   Datagram reply;
-  if (!kTracking.put(chronyd, 0, reply)) return {SourceState::kSilent};
-  if (!kTracking.succeeded(reply)) return {SourceState::kBadReply};
+  if (!kTracking.put(chronyd, 0, reply)) return {{SourceState::kSilent}};
+  if (!kTracking.succeeded(reply)) return {{SourceState::kBadReply}};
   const std::uint32_t id = endian::load_big_u32(&reply[28]);
-  if (id == kItself || endian::load_big_u16(&reply[54]) >= kUnsynchronized) return {SourceState::kLost};
+  if (id == kItself || endian::load_big_u16(&reply[54]) >= kUnsynchronized) return {{SourceState::kLost}};
   // chronyd measures against the time that the clock will show once it has slewed. Each measurement is then
   // added to what is left to slew, so their sum would count it twice.
   const double unslewed = -nanoseconds_at(&reply[68]);
   const double measured = nanoseconds_at(&reply[72]);
   const double offset = std::abs(unslewed) > std::abs(measured) ? unslewed : measured;
-  if (std::abs(offset) >= 0x1p63) return {SourceState::kBadReply};
-  return {.state = SourceState::kFollowing,
-          .id = id,
-          .clock_class = endian::load_big_u16(&reply[52]),
-          .offset = Nanos{std::llround(offset)}};
+  if (std::abs(offset) >= 0x1p63) return {{SourceState::kBadReply}};
+  const double gain_ppm = nanoseconds_at(&reply[80]) / 1e9;
+  return {{.state = SourceState::kFollowing,
+           .id = id,
+           .clock_class = endian::load_big_u16(&reply[52]),
+           .offset = Nanos{std::llround(offset)}},
+          std::abs(gain_ppm) <= kKernelSteering * 1e6 ? -gain_ppm : NAN};
 }
 
 }  // namespace cotime::host

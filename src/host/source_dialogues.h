@@ -1,6 +1,7 @@
 // The messages by which ptp4l and chronyd are asked what they follow. No I/O and no clock.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -42,11 +43,16 @@ struct PtpReport {
   Nanos sync_interval{};        // As the port is set, which need not be as its master is.
 };
 
+struct ChronyReport {
+  records::TimeSource source;
+  double lasting_ppm = NAN;  // The steering that it will keep once it has slewed.
+};
+
 enum class ChronySources { kAny, kReferenceClocks };
 
 // Each gives kSilent if the peer fails, and takes a bounded number of replies.
 [[nodiscard]] PtpReport ask_ptp4l(Peer& ptp4l, PtpDomain domain);
-[[nodiscard]] records::TimeSource ask_chronyd(Peer& chronyd, ChronySources counted = ChronySources::kAny);
+[[nodiscard]] ChronyReport ask_chronyd(Peer& chronyd, ChronySources counted = ChronySources::kAny);
 
 // A port can stay in its state with no master on the wire, so only samples that go on coming show one.
 class SyncWatch {

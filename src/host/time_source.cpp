@@ -104,6 +104,7 @@ class SourceAsker {
 
   // A program that has once been there is missed when it goes. ptp4l comes first.
   TimeSource ask() {
+    lasting_ppm_ = NAN;
     if (::access(addresses_.ptp4l.c_str(), addresses_.deputy.empty() ? W_OK : F_OK) == 0)
       program_ = SourceProgram::kPtp4l;
     // Outside its unit, the daemon tries chronyd's port only on a machine where that has run.
@@ -122,6 +123,8 @@ class SourceAsker {
     source.program = program_;
     return source;
   }
+
+  [[nodiscard]] double lasting_ppm() const { return lasting_ppm_; }
 
   // If it takes samples and steers nothing, it is lost, and refers the question to chronyd by naming that
   // program.
@@ -157,9 +160,11 @@ class SourceAsker {
     return ask();
   }
 
-  [[nodiscard]] TimeSource from_chronyd(ChronySources counted) const {
+  [[nodiscard]] TimeSource from_chronyd(ChronySources counted) {
     SocketPeer chronyd(addresses_.chronyd_port != 0 ? addresses_.chronyd_port : kChronydPort);
-    TimeSource source = chronyd.verdict(ask_chronyd(chronyd, counted));
+    const ChronyReport report = ask_chronyd(chronyd, counted);
+    lasting_ppm_ = report.lasting_ppm;
+    TimeSource source = chronyd.verdict(report.source);
     source.program = SourceProgram::kChronyd;
     return source;
   }
@@ -181,6 +186,7 @@ class SourceAsker {
   std::string reply_path_;
   bool tries_path_ = false;  // In the next search.
   SyncWatch syncs_;
+  double lasting_ppm_ = NAN;
 };
 
 }  // namespace
@@ -216,7 +222,7 @@ void keep_asking(const SourceAddresses& addresses, const std::shared_ptr<SourceA
       if (source.state == SourceState::kUnknown && source.program == SourceProgram::kPtp4l &&
           last.state == SourceState::kUnknown)
         continue;
-      answers->write({source, number});
+      answers->write({source, number, asker.lasting_ppm()});
       if (source.state != last.state || source.id != last.id || source.clock_class != last.clock_class) {
         spdlog::log(source.state == SourceState::kFollowing ? spdlog::level::info : spdlog::level::warn, "{}",
                     monitor::source_text(monitor::describe(clock::public_form(source))));

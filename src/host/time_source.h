@@ -1,6 +1,7 @@
 // Asks the host's time daemon what it follows. All of it is that program's word, and none of it is proved.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -25,6 +26,7 @@ struct SourceAddresses {
 struct SourceAnswer {
   records::TimeSource source;
   std::uint64_t number = 0;  // From 1.
+  double lasting_ppm = NAN;  // As in ChronyReport.
 };
 using SourceAnswers = transport::Checksummed<SourceAnswer>;
 

@@ -157,12 +157,16 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   auto earlier = read_from(options.regions, steering_of_witness(reference));
   const bool recent = earlier.has_value();
   if (!earlier) earlier = read_from_disk(options.state, steering_of_witness(reference));
-  if (!earlier || earlier->boot != record_.boot || (!recent && is_in_a_new_place(options)))
+  if (!earlier || earlier->boot != record_.boot || (!recent && is_in_a_new_place(options))) {
     regions::AllowList(options.regions).note_complete();
+  } else {
+    regions::AllowList(options.regions).note_earlier_daemon();
+  }
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
   Reference::News& news = reference.news();
   const bool stale = recent && is_short(options.regions);  // The last daemon kept no notes.
+  if (stale) regions::AllowList(options.regions).tell_vms_apart();
   news.notes = open_notes(options.regions, record_.boot, stale);
   // The kernel's clocks have the witness's own oscillator.
   const double allowed_ppm = options.steering_limit_ppm - (reference.is_device() ? 0 : kWitnessPpm);

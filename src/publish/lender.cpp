@@ -46,9 +46,11 @@ void lend(std::span<const Descriptor> files, const Descriptor& client) {
 
 }  // namespace
 
-Lender::Lender(const LentFiles& files, Members members, const std::filesystem::path& socket)
+Lender::Lender(const LentFiles& files, Members members, const Trails& trails,
+               const std::filesystem::path& socket)
     : files_(files),
       members_(members),
+      trails_(trails),
       listener_(socket, 0666, kQueue, [this](const platform::Listener& listener) {
         take_a_turn(listener);
         return std::nullopt;
@@ -79,8 +81,9 @@ void Lender::serve(platform::Caller caller) {
   if ((caller.peer.pid != 0 && has_left(kMostForAProcess, &ucred::pid)) ||
       has_left(kMostForAUser, &ucred::uid))
     return;
-  lend(std::span(files_).first(members_.include_peer_of(caller.socket) ? kCeiling + 1 : kCeiling),
-       caller.socket);
+  const bool member = members_.include_peer_of(caller.socket);
+  if (!member) trails_.grant(caller.peer.uid);
+  lend(std::span(files_).first(member ? kCeiling + 1 : kCeiling), caller.socket);
   // Nothing is read, so a client that writes must not be kept waiting.
   ::shutdown(caller.socket.get(), SHUT_RDWR);
   waiting_.push_back(std::move(caller));

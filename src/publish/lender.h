@@ -5,17 +5,18 @@
 #include <vector>
 
 #include "clock/loan.h"
+#include "clock/trail.h"
 #include "platform/listener.h"
 #include "publish/members.h"
 
 namespace cotime::clock {
 
 // Gives `files` to whoever connects, and the ceiling to members alone. So whoever may reach the page can read
-// the clock. It reads nothing from them.
+// the clock. The others are granted a trail. It reads nothing from them.
 class Lender {
  public:
   // Throws if it cannot listen there.
-  Lender(const LentFiles& files, Members members, const std::filesystem::path& socket);
+  Lender(const LentFiles& files, Members members, const Trails& trails, const std::filesystem::path& socket);
 
   [[nodiscard]] bool lost() const { return !listener_.in_place(); }
 
@@ -25,6 +26,7 @@ class Lender {
 
   const LentFiles& files_;
   Members members_;
+  const Trails& trails_;
   std::vector<platform::Caller> waiting_;  // Those who have yet to receive their loan.
   platform::Listener listener_;
 };

@@ -14,18 +14,22 @@ using platform::facts_of;
 using platform::HeldFolder;
 
 OldPages::OldPages(const std::filesystem::path& page, std::uint64_t boot, const Sources& sources)
-    : page_(absolute(page)),
-      prefix_(page.filename().string() + ".old-" + std::to_string(boot) + '-'),
-      survivors_(page_, boot, sources) {}
+    : page_(absolute(page)), prefix_(prefix_for(boot)), survivors_(page_, boot, sources) {}
 
-void OldPages::recall() {
+std::string OldPages::prefix_for(std::uint64_t boot) const {
+  return page_.filename().string() + ".old-" + std::to_string(boot) + '-';
+}
+
+void OldPages::recall(std::uint64_t former_boot) {
+  const std::string former = prefix_for(former_boot);
   HeldFolder folder{page_.parent_path()};
   std::error_code unlistable;
   for (const auto& entry : std::filesystem::directory_iterator(page_.parent_path(), unlistable)) {
     const std::string name = entry.path().filename();
-    if (!name.starts_with(prefix_) || platform::is_a_strangers(entry)) continue;
+    const std::string& prefix = name.starts_with(former) ? former : prefix_;
+    if (!name.starts_with(prefix) || platform::is_a_strangers(entry)) continue;
     const Descriptor file{::open(folder.plain_file(entry).c_str(), O_PATH | O_CLOEXEC)};
-    if (file.get() >= 0 && name == prefix_ + std::to_string(facts_of(file).st_ino)) watch(file);
+    if (file.get() >= 0 && name == prefix + std::to_string(facts_of(file).st_ino)) watch(file);
     files_.try_emplace(name);
   }
 }

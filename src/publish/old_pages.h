@@ -18,7 +18,7 @@ class OldPages {
   OldPages(const std::filesystem::path& page, std::uint64_t boot, const Sources& sources);
 
   // Takes up what earlier agents of this boot were watching.
-  void recall();
+  void recall(std::uint64_t former_boot);
 
   // Watches the page at the path, unless it is a copy or is destroyed. False if it is.
   bool watch_page();
@@ -31,6 +31,7 @@ class OldPages {
   [[nodiscard]] bool are_in_use();
 
  private:
+  [[nodiscard]] std::string prefix_for(std::uint64_t boot) const;
   void keep_names() const;
 
   std::filesystem::path page_;

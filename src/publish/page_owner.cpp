@@ -15,7 +15,10 @@
 #include "platform/held_folder.h"
 #include "platform/owner_lock.h"
 #include "platform/procfs.h"
+#include "platform/scheduling.h"
 #include "publish/read_only.h"
+#include "regions/allow_list.h"
+#include "regions/ownership.h"
 #include "transport/identity.h"
 #include "transport/unplug_guard.h"
 
@@ -69,12 +72,18 @@ fs::path own_file(HeldFolder& folder, const fs::path& file) {
   return platform::is_a_strangers(folder.entry(file)) ? fs::path{} : folder.plain_file(file);
 }
 
-// No rename can put a file in the place of a folder or a mount.
-void require_replaceable(const fs::path& path) {
+struct statx entry_at(const fs::path& path) {
   struct statx facts{};
   ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &facts);
-  const bool mounted = (facts.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-  if (mounted || S_ISDIR(facts.stx_mode))
+  return facts;
+}
+
+bool is_mount(const fs::path& path) { return (entry_at(path).stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0; }
+
+// No rename can put a file in the place of a folder or a mount.
+void require_replaceable(const fs::path& path) {
+  const bool mounted = is_mount(path);
+  if (mounted || S_ISDIR(entry_at(path).stx_mode))
     throw std::system_error(mounted ? EBUSY : EISDIR, std::generic_category(),
                             "cannot replace " + path.string());
 }
@@ -149,6 +158,8 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
               .counter_file = file_number(facts_of(sources_.counter)),
               .counter = text_of(sources_.counter)},
       boot_(name_of_boot(header_.boot, path_, sources_.counter)),
+      bare_boot_(name_of_boot(header_.boot, {}, sources_.counter)),
+      former_boot_(boot_),
       container_(transport::identity_of(platform::name_of_container())),
       boots_(sources_.state, sources_.name) {
   if (!sources_.vmclock.empty()) {
@@ -191,16 +202,15 @@ PageOwner::Found PageOwner::find() {
   Files& files = *found.files;
   const PageHeader& header = files.notes.header;
   header_.tick_scale = header.tick_scale;
-  trail_name_ = files.page.trail.read().value_or(TrailName{});
-  trail_ = Trail::attach(trail_name_);
-  give_trail(files);
+  give_trails(files);
   const fs::path ceiling = folder.plain_file(next_to(path_, kCeilingSuffix));
   found.has_ceiling = facts_of(ceiling).st_size == sizeof(CeilingFile) &&
                       files.attach_ceiling(ceiling.c_str(), Access::kWrite) == 0;
   const struct stat region = facts_of(opened_[kRegion]);
   found.has_region = (S_ISCHR(region.st_mode) || header.region_device == region.st_dev) &&
                      header.vmclock_file == number_of(opened_[kVmclock]) && attach_markers(files) == 0 &&
-                     (files.claim().page == header.claim || files.claim().page == 0);
+                     (files.claim().page == header.claim || files.claim().page == 0) &&
+                     files.claim().put_back != header.claim;
   took_over_ = !found.has_region;
   return found;
 }
@@ -208,7 +218,7 @@ PageOwner::Found PageOwner::find() {
 void PageOwner::resume(Files& files) {
   files.ceiling_file.boot = header_.boot;
   open_ceiling(HeldFolder{path_.parent_path()}.plain_file(next_to(path_, kCeilingSuffix)));
-  named_ = files.notes.page_file;
+  note_named(files);
   take_descriptors();
   lend();
 }
@@ -226,7 +236,7 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   const platform::Mapping mapping(file, path, Access::kWrite, sizeof(CeilingFile));
   auto& named = mapping.as<CeilingFile>();
   const auto found = CeilingArea::of(named).note.read();
-  if (!found || found->boot != boot_) return reach;
+  if (!found || !is_of_this_boot(found->boot)) return reach;
   const auto time = end_ceiling(named.word);
   const Cover word{named.word};
   if (!word.names(found->generation) && !word.names(found->generation + 1)) return reach;
@@ -254,7 +264,7 @@ std::uint64_t PageOwner::keep_token(bool wanted) const try {
 }
 
 std::optional<bool> PageOwner::recalls_a_time(const Files& files) {
-  if (files.claim().boot == boot_) return true;
+  if (is_of_this_boot(files.claim().boot)) return true;
   if (!std::exchange(has_asked_disk_, true)) boots_.ask(boot_);
   if (const std::optional<bool> listed = boots_.answer()) return listed;
   const bool missed_no_claim = sources_.in_vm
@@ -263,15 +273,37 @@ std::optional<bool> PageOwner::recalls_a_time(const Files& files) {
   return missed_no_claim ? std::optional{false} : std::nullopt;
 }
 
-bool PageOwner::had_applications(const Files& files) const {
-  return sources_.follows_an_agent ||
-         (files.claim().boot == boot_ && (sources_.in_vm || files.claim().container == container_));
+// After a quick relaunch, the daemon needs a moment to find it free.
+bool PageOwner::may_have_an_earlier_region() const {
+  constexpr Nanos kLongestPause = std::chrono::milliseconds{256};
+  if (sources_.in_vm) return false;
+  const fs::path folder = sources_.region.parent_path();
+  for (Nanos pause = std::chrono::milliseconds{1};
+       regions::ListedFiles{folder}.has_lost_one_of(sources_.region); pause *= 2) {
+    if (pause > kLongestPause || !regions::daemon_of(folder)) return true;
+    platform::sleep_for(pause);
+  }
+  return false;
 }
 
-void PageOwner::give_trail(Files& files) {
-  if (!trail_) trail_ = Trail::make(trail_name_);
-  files.page.trail.write(trail_name_);
-  files.notes.shared.trail = trail_.get();
+bool PageOwner::is_in_a_new_container(const Files& files) const {
+  const std::uint64_t last = files.claim().container;
+  return sources_.region_was_free && last != 0 && last != container_ && !may_have_an_earlier_region();
+}
+
+bool PageOwner::had_applications(const Files& files) const {
+  return sources_.follows_an_agent ||
+         (is_of_this_boot(files.claim().boot) && (sources_.in_vm || files.claim().container == container_));
+}
+
+// Those that the first page names, if they still exist. They then stay, since other threads use them.
+void PageOwner::give_trails(Files& files) {
+  if (!trails_) {
+    trails_.emplace(files.page.trails.read().value_or(Roster::Name{}), Access::kWrite);
+    if (trails_->name().key == 0) trails_ = Trails::make();
+  }
+  files.page.trails.write(trails_->name());
+  files.notes.shared.trails = &*trails_;
 }
 
 void PageOwner::open_markers() {
@@ -279,12 +311,15 @@ void PageOwner::open_markers() {
   opened_[kRegion] = open_for_lending(sources_.region);
 }
 
-int PageOwner::attach_markers(Files& files) const {
+int PageOwner::attach_markers(Files& files) {
   const PathText vmclock = text_of(sources_.vmclock);
   const PathText region = text_of(sources_.region);
   if (const int failure = files.attach_markers(vmclock.data(), region.data())) return failure;
   files.page.vmclock.set(vmclock);
   files.page.region.set(region);
+  if (const records::Claim& claim = files.claim(); named_.st_ino == 0 && claim.bare_boot == bare_boot_ &&
+                                                   (sources_.in_vm || claim.container == container_))
+    former_boot_ = claim.boot;
   return 0;
 }
 
@@ -325,7 +360,7 @@ MappedFiles PageOwner::draft() {
   check(Files::map(folder.plain_file(page).c_str(), Access::kWrite, nullptr, files), page);
   check(files->attach_ceiling(folder.plain_file(ceiling).c_str(), Access::kWrite), ceiling);
   files->ceiling_file.boot = header_.boot;
-  give_trail(*files);
+  give_trails(*files);
   files->page.has_tails = has_tails ? 1 : 0;
   check(attach_markers(*files), sources_.region);
   return files;
@@ -345,7 +380,27 @@ void PageOwner::install(const Files& files) {
   for (const char* const suffix : kEarlierCopySuffixes)
     ::unlink(folder.entry(next_to(path_, suffix)).c_str());
   fs::rename(folder.entry(fs::path{path_} += kDraftSuffix), folder.entry(path_));
+  note_named(files);
+}
+
+void PageOwner::note_named(const Files& files) {
   named_ = files.notes.page_file;
+  page_ = Descriptor{::open(path_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)};
+}
+
+// Files under a mount stay in force, so new handles need another way to them.
+void PageOwner::name_covered_files() {
+  const bool covered = is_mount(path_) || is_mount(next_to(path_, kCeilingSuffix));
+  if (!std::exchange(may_be_covered_, covered) && !covered) return;
+  // In a lesser user's folder, root would no longer trust a file that has two names.
+  if (HeldFolder{path_.parent_path()}.exposed()) return;
+  const auto keep = [&](const Descriptor& file, const std::string& name) {
+    if (!covered) return ::unlink(name.c_str());
+    return ::linkat(AT_FDCWD, platform::path_of(file).c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW);
+  };
+  const std::string second = path_.string() + kCoveredSuffix;
+  keep(lent_[kCeiling], second + kCeilingSuffix);
+  keep(page_, second);
 }
 
 bool PageOwner::installed(const Files& files) const { return is_same_file(named_, files.notes.page_file); }
@@ -391,10 +446,12 @@ void PageOwner::claim(const Files& files, bool is_set) {
   const transport::UnplugGuard guard;
   records::Claim& claim = files.claim();
   keep(claim.page, files.notes.header.claim);
+  keep(claim.put_back, 0);
   if (took_over_) keep(claim.took_over, files.notes.header.region_file);
   if (!is_set) return;
   keep(claim.container, container_);
   keep(claim.boot, boot_);
+  keep(claim.bare_boot, bare_boot_);  // Last, or it would vouch for an earlier boot's name.
   boots_.keep(boot_);
 }
 
@@ -403,6 +460,7 @@ bool PageOwner::mend() {
   if (unlocked) lock_ = lock_page(path_);
   const bool unreachable = lender_ && lender_->lost();
   if (named_.st_ino != 0 && (unreachable || !lender_)) lend();
+  name_covered_files();
   return unlocked || unreachable;
 }
 
@@ -410,8 +468,9 @@ bool PageOwner::mend() {
 void PageOwner::lend() try {
   lender_.reset();
   const bool exposed = HeldFolder{path_.parent_path()}.exposed();
-  lender_ = std::make_unique<Lender>(
-      lent_, sources_.members, exposed ? fs::path{path_} += kLenderSuffix : beside(path_, kLenderSuffix));
+  lender_ =
+      std::make_unique<Lender>(lent_, sources_.members, trails_.value(),
+                               exposed ? fs::path{path_} += kLenderSuffix : beside(path_, kLenderSuffix));
   note_shortfall(Shortfall::kReadersSocket, 0);
 } catch (const std::system_error& error) {
   note_shortfall(Shortfall::kReadersSocket, error.code().value());

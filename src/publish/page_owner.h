@@ -64,6 +64,12 @@ class PageOwner {
   // folder could, and is silent. Only the first call waits for it.
   [[nodiscard]] std::optional<bool> recalls_a_time(const Files& files);
 
+  // Whether the daemon's record says that somebody may still have a lost region of this guest's.
+  [[nodiscard]] bool may_have_an_earlier_region() const;
+
+  // Whether the region's last clock was another container's, and no handle of that can be left.
+  [[nodiscard]] bool is_in_a_new_container(const Files& files) const;
+
   // Whether the lock or the region shows that an earlier agent ran in this boot, and in this very place.
   [[nodiscard]] bool had_applications(const Files& files) const;
 
@@ -86,16 +92,23 @@ class PageOwner {
   bool mend();
 
   [[nodiscard]] std::uint64_t boot() const { return boot_; }
+  // The last agent's name for this boot. It differs if that gave the page another path.
+  [[nodiscard]] std::uint64_t former_boot() const { return former_boot_; }
+  [[nodiscard]] bool is_of_this_boot(std::uint64_t name) const {
+    return name == boot_ || name == former_boot_;
+  }
   // Names the counter too.
   [[nodiscard]] std::uint64_t label(const PageHeader& page) const { return boot_ + page.counter_file; }
   [[nodiscard]] const Sources& sources() const { return sources_; }
 
  private:
-  void give_trail(Files& files);
+  void give_trails(Files& files);
   void open_markers();
-  [[nodiscard]] int attach_markers(Files& files) const;
+  [[nodiscard]] int attach_markers(Files& files);
   void open_ceiling(const std::filesystem::path& path);
   void check_place() const;
+  void note_named(const Files& files);
+  void name_covered_files();
   void take_descriptors();
   void lend();
 
@@ -104,13 +117,16 @@ class PageOwner {
   platform::Descriptor lock_;
   PageHeader header_;
   std::uint64_t boot_;  // Names this boot of this guest.
+  std::uint64_t bare_boot_;
+  std::uint64_t former_boot_;
   std::uint64_t container_;
-  DiskNote boots_;       // Those in which the clock was set.
-  struct stat named_{};  // The last page of this agent's that had the path.
+  DiskNote boots_;             // Those in which the clock was set.
+  struct stat named_{};        // The last page of this agent's that had the path.
+  platform::Descriptor page_;  // It leads to that page, but does not count as an opener.
+  bool may_be_covered_ = true;
   bool has_asked_disk_ = false;
   bool took_over_ = false;
-  TrailName trail_name_;
-  Trail::Attached trail_;
+  std::optional<Trails> trails_;
   LentFiles lent_;    // Of the files that have the path.
   LentFiles opened_;  // Of the last draft.
   std::unique_ptr<Lender> lender_;

@@ -30,7 +30,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     writer_.emplace(found.files->notes.shared, faults_);
     inherited_ = writer_->current();
     const auto note = note_in(found.files->page, found.files->ceiling_file);
-    if (note && note->boot == boot() && note->epoch == epoch_of(writer_->entry())) adopt(*note);
+    if (note && owner_.is_of_this_boot(note->boot) && note->epoch == epoch_of(writer_->entry())) adopt(*note);
   }
   if (found.files && found.has_ceiling && !writer_->lost()) {
     owner_.resume(*found.files);
@@ -39,7 +39,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     replace(found);
   }
   had_time_ = had_time_ || writer_->entry().terms.is_set();
-  if (had_time_ || sources.follows_an_agent) old_pages_.recall();
+  if (had_time_ || sources.follows_an_agent) old_pages_.recall(former_boot());
   has_stragglers_ = has_stragglers_ || old_pages_.are_in_use();
   note_.token = owner_.keep_token(note_.consent.stands());
   keep_note();
@@ -57,7 +57,15 @@ void Publisher::replace(PageOwner::Found& found) {
   std::optional<Remains> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
   EpochNote note;
   std::optional<Reach> reach = owner_.end_named(note);
-  const bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
+  bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
+  // If the clock has been at another path since, these files say nothing of its time or its handles.
+  if (former_boot() != boot() &&
+      (found.files ? next->claim().page != found.files->notes.header.claim : note.boot == boot())) {
+    remains.reset();
+    reach.reset();
+    note = {.token = owner_.keep_token(false)};
+    is_watched = false;
+  }
   // The page is then an older copy, which has been written back.
   const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
   if (remains && !outdated) hand_on(found.files->page, next->page);
@@ -81,11 +89,15 @@ void Publisher::replace(PageOwner::Found& found) {
 
 // What may have come before the `next` files. With `traced`, the clock's folder shows that something did.
 // False if the region and the state folder deny it.
-bool Publisher::look_back(const Files& next, bool traced, bool is_watched) {
+bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
+  const std::uint64_t last = Bequest::in(next).read().value_or(Bequest{}).timescale;
+  const std::uint64_t hosts = view_of(next.notes.shared, {{0}}).host.timescale;
+  is_new_container_ = !traced && hosts != 0 && hosts != last && owner_.is_in_a_new_container(next);
+  if (is_new_container_) Bequest::in(next).write({});
   const std::optional<bool> recalled = owner_.recalls_a_time(next);
   had_time_ = traced || recalled.value_or(true);
   presumes_a_time_ = !traced && !recalled.has_value();
-  has_lost_its_notes_ = traced && recalled == false;
+  has_lost_its_notes_ = traced && recalled == false && next.claim().boot == 0;
   if (!is_watched && old_pages_.survivors().are_possible(next, had_time_ && owner_.had_applications(next),
                                                          recalled.value_or(false)))
     old_pages_.watch({});
@@ -117,7 +129,8 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const auto bequest = Bequest::in(*next).read();
   // An old copy of the region fits no ceiling. With no ceiling, the host's consent is used by starting
   // afresh.
-  const bool ours = bequest && bequest->label == owner_.label(next->notes.header) && bequest->epoch != 0;
+  const bool ours = bequest && owner_.is_of_this_boot(bequest->label - next->notes.header.counter_file) &&
+                    bequest->epoch != 0;
   const bool counts = ours && (reach ? note_.generation - bequest->generation <= 1
                                      : next->host_status().consented_timescale.load() == 0);
   if (counts) {
@@ -131,7 +144,7 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const records::Dated& date = view.marked;
   const std::uint64_t consented = next->host_status().consented_timescale.load();
   const bool binds = date.timescale != 0 && (consented == 0 || consented == date.timescale);
-  if (had_time_ && !reach && binds && date.time >= view.host.time)
+  if (had_time_ && !is_new_container_ && !reach && binds && date.time >= view.host.time)
     reach = {date.time, date.timescale, date.timescale};
   if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),
@@ -227,7 +240,8 @@ bool Publisher::mend(const std::filesystem::path& region) {
 }
 
 void Publisher::succeed(MappedFiles next, const Remains& remains, bool region_kept) {
-  const auto new_region = region_kept ? std::nullopt : std::optional{view_of(next->notes.shared, {{0}})};
+  auto new_region = region_kept ? std::nullopt : std::optional{view_of(next->notes.shared, {{0}})};
+  if (new_region) add_trail(next->notes.shared, remains.entry.terms, *new_region);
   const std::uint64_t epoch = drawn_epoch(epoch_of(remains.entry), random_word());
   const auto [first, found] = succeeded(remains, epoch, new_region);
   if (unreported_ == Disruption::kNone) unreported_ = found;

@@ -54,6 +54,7 @@ class Publisher {
 
   // Names this boot of this guest.
   [[nodiscard]] std::uint64_t boot() const { return owner_.boot(); }
+  [[nodiscard]] std::uint64_t former_boot() const { return owner_.former_boot(); }
 
   // Whether the clock had been set before this agent began, and the model that was then left, if any was.
   [[nodiscard]] bool had_earlier_page() const { return had_time_; }
@@ -79,7 +80,7 @@ class Publisher {
 
  private:
   void replace(PageOwner::Found& found);
-  bool look_back(const Files& next, bool traced, bool is_watched);
+  bool look_back(Files& next, bool traced, bool is_watched);
   void heed_late_answer();
   bool leave_behind(bool ceiling_is_theirs);
   void start_over(MappedFiles next, std::optional<Reach> reach);
@@ -99,6 +100,7 @@ class Publisher {
   std::atomic<bool> handed_over_{false};
   std::atomic<bool> had_time_{false};
   bool has_lost_its_notes_ = false;
+  bool is_new_container_ = false;  // On another timescale, where it owes the last one nothing.
   ClockModel inherited_;
   std::uint64_t earlier_consent_ = 0;
 

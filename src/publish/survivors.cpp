@@ -105,7 +105,6 @@ bool Survivors::are_possible(const Files& next, bool was_here, bool was_set) {
   // Every handle has a region too, and the daemon notes when the last has left a lost one.
   if (!sources_.in_vm) {
     const regions::ListedFiles listed{sources_.region.parent_path()};
-    if (listed.has_lost_one_of(sources_.region) && can_search_) return true;
     // Only an agent notes the loss of the region that it makes anew.
     const bool is_new =
         next.claim().page == 0 &&
@@ -114,6 +113,7 @@ bool Survivors::are_possible(const Files& next, bool was_here, bool was_set) {
     const bool is_clear = is_new || sources_.region_was_free;
     if (is_clear && listed.has_lost_none_of(sources_.region)) return false;
     will_ask_record_ = is_clear && !was_here && was_set;
+    if (listed.has_lost_one_of(sources_.region) && can_search_) return true;
   }
   if (was_here || !was_set || !places_) return was_here || was_set;
   places_->ask(place_);

@@ -20,7 +20,11 @@ struct Claim {
   std::atomic<std::uint64_t> container;  // Names that of the agent which wrote `boot`. Release 0.6.0 left 0.
   // This file's own number, if no other has had its name since the host's boot.
   std::atomic<std::uint64_t> first_of_its_name;
+  std::atomic<std::uint64_t> bare_boot;  // As `boot`, but whatever the page's path. Release 0.6.0 left 0.
+  // The daemon copies `page` here when it serves a voided region again. A running agent clears it.
+  std::atomic<std::uint64_t> put_back;
 };
+static_assert(sizeof(Claim) == 64);
 
 constexpr std::size_t kClaimOffset = 64;
 

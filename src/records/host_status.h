@@ -188,14 +188,17 @@ struct alignas(64) HostStatus {
   // Before the region is deleted or replaced. Whoever still maps it has no bound again.
   void make_void() { alarm_with(Signal::kVoid); }
 
+  // Only a reference that can be set ends its timescale by a step.
+  [[nodiscard]] bool is_steady() const {
+    const std::int64_t clock = reference.load();
+    return clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME;
+  }
+
   // For a daemon that admits the guest, or begins another timescale.
   void serve(std::uint64_t new_timescale, std::int64_t new_reference) {
     const std::uint64_t before = timescale.load();
     if (before != 0 && before != new_timescale) {
-      // Only a reference that can be set ends its timescale by a step.
-      const std::int64_t old = reference.load();
-      const bool steady = old == CLOCK_MONOTONIC_RAW || old == CLOCK_MONOTONIC || old == CLOCK_BOOTTIME;
-      alarm_with(0, steady ? Signal::kOneWarning : Signal::kOneAlarm);
+      alarm_with(0, is_steady() ? Signal::kOneWarning : Signal::kOneAlarm);
       timescale.store(0);
     }
     change([](std::uint64_t word) { return word; });

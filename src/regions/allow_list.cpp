@@ -12,6 +12,7 @@
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "platform/procfs.h"
 #include "records/claim.h"
 #include "regions/regions.h"
 #include "transport/device.h"
@@ -31,6 +32,7 @@ static_assert(sizeof(AllowedFiles) == AllowList::kSize);
 // More kinds of entry, which no inode will equal.
 constexpr std::uint64_t entry_of_lost(ino_t inode) { return ~std::uint64_t{inode}; }
 constexpr std::uint64_t kComplete = entry_of_lost(0);
+constexpr std::uint64_t kFollowsALostRecord = entry_of_lost(1);
 // Remarks, each under a tag. A *loser* is a guest whose applications may still have an earlier region.
 constexpr std::uint64_t kTag = std::uint64_t{0xFFFFFF} << 40;
 constexpr std::uint64_t kLoser = std::uint64_t{0xFFFFFE} << 40;
@@ -152,10 +154,33 @@ void AllowList::end_loss(const platform::Mapping& file) {
 
 void AllowList::clear_guest(const platform::Mapping& file) {
   if (!cover(kComplete)) add(remark(kFreed, name_of(file)));
-  replace(entry_of_loser(name_of(file)), 0);
+  withdraw_doubt(file);
+}
+
+void AllowList::withdraw_doubt(const platform::Mapping& file) {
+  // An agent and the daemon may both have added it at once.
+  for (const std::uint64_t entry = entry_of_loser(name_of(file)); replace(entry, 0);) {
+  }
 }
 
 void AllowList::note_complete() { add(kComplete); }
+
+// Each daemon lengthens the file by a note of its reference.
+void AllowList::note_earlier_daemon() {
+  if (!cover(kComplete) && std::cmp_equal(platform::facts_of(file_.path()).st_size, kSize))
+    add(kFollowsALostRecord);
+}
+
+void AllowList::tell_vms_apart() {
+  std::set<std::uint64_t> vms;
+  for (const auto& entry : platform::entries_of(file_.path().parent_path())) {
+    const struct stat facts = platform::facts_of(entry);
+    if (facts.st_nlink > 1 || region_offset(facts) != 0) vms.insert(facts.st_ino);
+  }
+  for (const std::uint64_t entry : file_.as<AllowedFiles>().inodes) {
+    if (entry != 0 && (entry & kTag) == 0 && !vms.contains(entry)) add(remark(kNoVms, entry));
+  }
+}
 
 bool AllowList::cover(ino_t inode) const {
   const auto& record = file_.as<AllowedFiles>();
@@ -192,6 +217,7 @@ ListedFiles::ListedFiles(const std::filesystem::path& folder) {
   entries_ = {words.begin() + 1, words.end()};
   entries_.erase(0);
   complete_ = entries_.erase(kComplete) > 0;
+  follows_a_lost_record_ = entries_.erase(kFollowsALostRecord) > 0;
 }
 
 bool ListedFiles::empty() const { return std::ranges::all_of(entries_, is_remark); }
@@ -223,8 +249,9 @@ void ListedFiles::tick_off(std::string_view name, ino_t inode) {
 }
 
 void ListedFiles::strike_off(const std::filesystem::path& folder, bool losers_too) const try {
-  if (empty()) return;
+  if (empty() && !follows_a_lost_record_) return;
   AllowList record(folder);
+  if (losers_too) record.replace(kFollowsALostRecord, 0);
   for (const std::uint64_t entry : entries_) {
     if ((entry & kTag) != kFreed && ((entry & kTag) != kLoser || losers_too)) record.replace(entry, 0);
   }

@@ -45,9 +45,15 @@ class AllowList {
   // Once nobody has it, and once nobody has any lost region of its guest.
   void end_loss(const platform::Mapping& file);
   void clear_guest(const platform::Mapping& file);
+  // As that, but it says nothing of the time before an incomplete record.
+  void withdraw_doubt(const platform::Mapping& file);
 
   // For the first daemon of a boot: no region can have been served and lost before this record began.
   void note_complete();
+  // For any other. If the record shows no trace of the earlier one, it has taken the place of a lost record.
+  void note_earlier_daemon();
+  // Release 0.6.0 did not. Its regions count as VMs' if they are there, with a second name or as pmem.
+  void tell_vms_apart();
 
   [[nodiscard]] bool replaced() const { return file_.replaced(); }
 
@@ -71,6 +77,8 @@ class ListedFiles {
 
   // Whether it has, or had, every region that was served since the boot and not duly removed.
   [[nodiscard]] bool complete() const { return complete_; }
+  // Whether regions may have gone along with an earlier record, and no search has ruled that out.
+  [[nodiscard]] bool follows_a_lost_record() const { return follows_a_lost_record_; }
   // Whether somebody may still have an earlier file of that region.
   [[nodiscard]] bool has_lost_one_of(const std::filesystem::path& region) const;
   // Whether it is known that nobody has.
@@ -86,6 +94,7 @@ class ListedFiles {
  private:
   std::set<std::uint64_t> entries_;
   bool complete_ = false;
+  bool follows_a_lost_record_ = false;
 };
 
 }  // namespace cotime::regions

@@ -17,7 +17,7 @@ constexpr std::string_view kInquiryPrefix = "in-use-";
 
 // Empty if nobody can say in that time. It waits for a holder to let go, since that may be only a command.
 [[nodiscard]] std::optional<bool> is_in_use(const std::filesystem::path& folder, const std::string& guest,
-                                            Nanos patience);
+                                            Nanos patience, Nanos for_first_answer = {});
 
 // For the daemon. It does nothing if the question has been withdrawn.
 void answer_inquiry(const std::filesystem::path& folder, const std::string& guest,

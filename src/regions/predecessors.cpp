@@ -89,12 +89,18 @@ class Search {
       result.unsearched.push_back("the processes of user " + std::to_string(unseen.first));
     if (unread && !as_launched) result.hidden = hidden();
     saw_everything_ = !unread && result.unsearched.empty();
-    if (saw_everything_ && record == Record::kMend) missing_from(listed_).strike_off(folder_, found_.empty());
+    const bool is_any_held =
+        std::ranges::any_of(found_, [](const auto& one) { return !one.holders.empty(); });
+    if (saw_everything_ && !sought_.guests)
+      missing_from(listed_).strike_off(folder_, record == Record::kMend && !is_any_held);
     result.found = std::move(found_);
     return result;
   }
 
   [[nodiscard]] bool lacks_a_vm() const { return listed_.complete() && missing_from(listed_).has_a_vm(); }
+  [[nodiscard]] bool may_lack_a_vm() const {
+    return listed_.follows_a_lost_record() || missing_from(listed_).has_a_vm();
+  }
   [[nodiscard]] bool saw_everything() const { return saw_everything_; }
 
   [[nodiscard]] Predecessors::Hidden hidden() const {
@@ -293,7 +299,7 @@ class Search {
 }  // namespace
 
 Predecessors reach_predecessors(const Sought& sought, const Reach& reach) {
-  return Search(sought, reach).run(sought.guests ? Record::kLeave : Record::kMend);
+  return Search(sought, reach).run(Record::kMend);
 }
 
 Strays find_strays(const fs::path& folder, Record record) {
@@ -314,9 +320,15 @@ Strays find_strays(const fs::path& folder, Record record) {
 
 bool has_lost_a_vm(const fs::path& folder) { return Search({.folder = folder}, {}).lacks_a_vm(); }
 
-bool has_lost_a_region(const fs::path& folder) {
-  return ListedFiles{folder}.complete() &&
+bool may_have_lost_a_vm(const fs::path& folder) { return Search({.folder = folder}, {}).may_lack_a_vm(); }
+
+bool lists_a_lost_region(const fs::path& folder) {
+  return !ListedFiles{folder}.empty() &&
          Search({.folder = folder}, {}).hidden() == Predecessors::Hidden::kLostRegion;
+}
+
+bool has_lost_a_region(const fs::path& folder) {
+  return ListedFiles{folder}.complete() && lists_a_lost_region(folder);
 }
 
 }  // namespace cotime::regions

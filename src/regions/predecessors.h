@@ -52,12 +52,16 @@ struct Strays {
   bool may_be_more = false;  // A VM's region is lost, and may be in a process that was not searched.
 };
 
-// With kMend, a search that saw everything strikes the regions that nobody has off the folder's record.
-enum class Record : bool { kLeave, kMend };
+// A search that saw everything strikes the regions that nobody has off the folder's record. With kMend, it
+// also ends the doubts that name no file.
+enum class Record : bool { kPrune, kMend };
 
 // It looks only if the folder may have lost one.
 [[nodiscard]] Strays find_strays(const std::filesystem::path& folder, Record record);
 
+// By any record, though an earlier release may have left harmless entries in it.
+[[nodiscard]] bool may_have_lost_a_vm(const std::filesystem::path& folder);
+[[nodiscard]] bool lists_a_lost_region(const std::filesystem::path& folder);
 // By a record that goes back to the boot.
 [[nodiscard]] bool has_lost_a_region(const std::filesystem::path& folder);
 [[nodiscard]] bool has_lost_a_vm(const std::filesystem::path& folder);

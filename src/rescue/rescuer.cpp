@@ -134,8 +134,8 @@ void Rescuer::listen_for(int calls) const {
 void Rescuer::run() {
   ::prctl(PR_SET_NAME, "cotime-rescuer");
   // A thread that got nowhere in its turn may be waiting for a lock that another starved thread holds.
-  for (bool stuck = false;
-       rest(starving_ ? Nanos{} : std::min(kTurn, pulses_.timing.slack()), next_look());) {
+  for (bool stuck = false; starving_ ? rest(next_look() - Steady::now())
+                                     : rest(std::min(kTurn, pulses_.timing.slack()), next_look());) {
     stuck = rescue(stuck);
     std::ranges::transform(pulses_.both(), cpu_times_.begin(),
                            [](const Pulse* pulse) { return cpu_time_of(*pulse); });
@@ -145,7 +145,9 @@ void Rescuer::run() {
 // Returns whether a thread was lent a priority, and is still overdue.
 bool Rescuer::rescue(bool with_all_threads) {
   const Pulse::Time began = Steady::now();
-  const Nanos wait = starving_ ? kLeastSlack : std::min(kWaitForAGap, pulses_.timing.slack());
+  // No margin shortens the first wait, since a controller that yields must not be interrupted.
+  const bool goes_on = starving_ && began - lifted_at_ < kTurn + kWaitForAGap;
+  const Nanos wait = goes_on ? kLeastSlack : kWaitForAGap;
   int turns = 0;
   // The least priority gets the first place in a controller's next gap, and holds nobody up. The other is one
   // below this thread's, so that even a thread that spins for ever loses it again.
@@ -153,6 +155,7 @@ bool Rescuer::rescue(bool with_all_threads) {
     const auto threads = starved(began);
     if (threads.empty()) break;
     const bool lifts = ++turns == 2;
+    if (lifts) lifted_at_ = Steady::now();
     if (lifts && command_) command_->starved = true;
     Loans loans(priority);
     for (const pid_t thread : threads) {
@@ -161,7 +164,7 @@ bool Rescuer::rescue(bool with_all_threads) {
     }
     if (lifts) loans.lend(pulses_.timing.thread());  // It may fall due meanwhile.
     if (with_all_threads) loans.lend_to_all(threads_.get());
-    if (!rest(time)) return false;
+    if (!(lifts ? rest(time) : await_gap(began, time))) return false;
     if (lifts) give_slice();
   }
   const bool stuck = turns > 0 && std::ranges::any_of(pulses_.both(), [this, began](const Pulse* pulse) {
@@ -169,6 +172,15 @@ bool Rescuer::rescue(bool with_all_threads) {
                      });
   starving_ = turns == 2 && !stuck;
   return stuck;
+}
+
+// It ends soon after a gap, since the next round may be starved in its turn. False once it is time to stop.
+bool Rescuer::await_gap(Pulse::Time began, Nanos time) {
+  const Pulse::Time end = Steady::now() + time;
+  for (Nanos left = time; left > Nanos::zero() && !starved(began).empty(); left = end - Steady::now()) {
+    if (!rest(std::min(left, pulses_.timing.slack()))) return false;
+  }
+  return true;
 }
 
 void Rescuer::give_slice() const {

@@ -30,8 +30,8 @@ constexpr Nanos kLeastSlack = std::chrono::milliseconds{1};
 // A guest with no margin has no dropout to fear. If it sleeps long, it is making room for a crowd or for a
 // daemon that is starting, and prompt rescues would take that room.
 [[nodiscard]] constexpr Nanos slack_within(Nanos holdover_margin, Nanos sleep) {
-  const Nanos slack =
-      holdover_margin > Nanos::zero() ? holdover_margin / 8 : std::max(4 * sleep, Pulse::kUsualSlack);
+  const Nanos slack = holdover_margin > Nanos::zero() ? (holdover_margin - kWaitForAGap) / 8
+                                                      : std::max(4 * sleep, Pulse::kUsualSlack);
   return std::clamp<Nanos>(slack, kLeastSlack, std::chrono::seconds{1});
 }
 
@@ -64,6 +64,7 @@ class Rescuer {
 
   void run();
   [[nodiscard]] bool rescue(bool with_all_threads);
+  [[nodiscard]] bool await_gap(Pulse::Time began, Nanos time);
   [[nodiscard]] Threads starved(Pulse::Time now) const;
   [[nodiscard]] Pulse::Time rescue_time(const Pulse& pulse) const;
   [[nodiscard]] Pulse::Time next_look() const;
@@ -76,6 +77,7 @@ class Rescuer {
   int priority_;
   std::array<Nanos, 2> cpu_times_{};  // Of the two threads, at the last look.
   bool starving_ = false;             // The last look found no gap in a controller's work.
+  Pulse::Time lifted_at_;             // When the last turn above a controller began.
   platform::Descriptor threads_;      // The folder that lists them.
   platform::Descriptor calls_;        // Readable while one waits.
   std::optional<Command> command_;

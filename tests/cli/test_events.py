@@ -1,9 +1,11 @@
 import json
 import os
 import signal
+import struct
 import time
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import cotime, wait_for
 
 PUBLISHED_TIME_OFFSET = 136  # In a guest's region.
@@ -136,3 +138,29 @@ def test_a_disk_that_hangs_holds_up_neither_the_agent_nor_its_stop(plant):
     assert plant.in_guest("press", "capture", plant.folder / "out", "--seconds", 0.5)["exchanges"] > 0
     plant.agents["press"].terminate()
     assert plant.agents["press"].wait(timeout=5) == 0
+
+
+@known_bug("undated-marker-excuses-a-dropout")
+def test_an_undated_marker_does_not_excuse_the_dropout_before_it(plant):
+    def vmclock(marker):
+        return struct.pack("<4sIH6xQ", b"VCLK", 4096, 1, marker).ljust(4096, b"\0")
+
+    def is_planned(marker):
+        plant.agents["press"].send_signal(signal.SIGSTOP)
+        plant.wait_until_readers_hold_over("press")
+        seen = time.time_ns()
+        with page.open("r+b") as file:
+            file.write(vmclock(marker))
+        plant.agents["press"].send_signal(signal.SIGCONT)
+        ended = wait_for(lambda: [event for event in plant.hosts_log("press") if not event["goes_on"]
+                                  and event["began_utc_ns"] + event["length_ns"] > seen], 20, "its end")
+        return ended[0]["planned"]
+
+    page = plant.folder / "vmclock"
+    page.write_bytes(vmclock(0))
+    plant.start_daemon()
+    plant.boot("press", "--vmclock", page)
+    # An agent that is stopped within a round may count the dropout before it sees the marker.
+    planned = any(is_planned(marker) for marker in range(1, 11))
+    with the_bug():
+        assert not planned

@@ -1,7 +1,6 @@
 // What one handle may and may not go back for, and what handles can know of each other's readings.
 #include <gtest/gtest.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 
 #include <cstring>
 #include <fstream>
@@ -512,6 +511,23 @@ TEST_F(Order, NorIsItBelowTheOthersWhileItCannotFollow) {
   known_bug("stranded-handle-stands", stranded.time_ns >= followed.time_ns);
 }
 
+// To that handle, the leap is the same as ten seconds in which the agent is down.
+TEST_F(Order, NorDoesItTakeALeapWhoseMarkerItCannotSee) {
+  rig.replace_region();
+  rig.mend();
+  fs::rename(rig.page, rig.folder / "unnamed");
+  rig.mark();
+  rig.jump(10s);
+  EXPECT_LE(now(clock).time_ns, ns(rig.truth() + 67us));
+  fs::rename(rig.folder / "unnamed", rig.page);
+  for (int round = 0; round < 2; ++round, rig.advance(30ms)) {
+    static_cast<void>(rig.writer->check());
+    rig.resync();
+    now(clock);
+  }
+  expect_synced();
+}
+
 TEST_F(Order, NorHasItClimbedAboveTheNewClockMeanwhile) {
   rig.mark();
   hand_over();
@@ -783,9 +799,9 @@ TEST_F(Order, NorIfTheCounterGoesBackUnderIt) {
 
 TEST_F(Order, AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin) {
   const platform::Mapping file(rig.page, platform::Access::kRead);
-  const Trail::Attached trail = Trail::attach(file.as<Page>().trail.read().value());
-  ASSERT_TRUE(trail);
-  trail->word = Cover::of(rig.truth() + 1h, file.as<Page>().head).word;
+  const Trails trails(file.as<Page>().trails.read().value(), platform::Access::kRead);
+  ASSERT_TRUE(trails.own());
+  trails.own()->word = Cover::of(rig.truth() + 1h, file.as<Page>().head).word;
   const std::int64_t margin = cotime_synced_until(clock.get());
   EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
   EXPECT_EQ(now(open_as_observer(rig)).time_ns, ns(rig.truth()));
@@ -796,26 +812,17 @@ TEST_F(Order, AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin) {
   EXPECT_LE(now(clock).time_ns, ns(rig.truth() + 67us));
   rig.mark_undated();
   EXPECT_LE(now(clock).time_ns, margin + kQuantum.count());
-  known_bug("undated-leap-takes-twice-its-length", now(clock).time_ns <= ns(rig.truth() + 67us));
 }
 
-TEST_F(Order, NobodyCanMakeAnObserversReadTakeAPageFault) {
-  if (!SocketPermit::has_no_filter()) GTEST_SKIP() << "a handle under a seccomp filter has no trail";
-  const Handle observer = open_as_observer(rig);
-  const auto faults_in_a_read = [&] {
-    rig.advance(1ms);
-    rusage start{};
-    rusage end{};
-    ::getrusage(RUSAGE_THREAD, &start);
-    now(observer);
-    ::getrusage(RUSAGE_THREAD, &end);
-    return end.ru_minflt - start.ru_minflt;
-  };
-  for (int read = 0; faults_in_a_read() != 0; ++read) ASSERT_LT(read, 100);
+// It is written only after the marker, so no look at the trails before that could have shown it false.
+TEST_F(Order, NorDoesItMakeALeapCountThatNobodyRead) {
   const platform::Mapping file(rig.page, platform::Access::kRead);
-  const Trail::Attached trail = Trail::attach(file.as<Page>().trail.read().value());
-  ASSERT_EQ(::madvise(trail.get(), sizeof(Trail), MADV_REMOVE), 0);
-  known_bug("any-user-stalls-an-observer", faults_in_a_read() == 0);
+  const Trails trails(file.as<Page>().trails.read().value(), platform::Access::kRead);
+  ASSERT_TRUE(trails.own());
+  rig.mark_by_vmclock();
+  rig.jump(500ms);
+  trails.own()->word = Cover::of(rig.truth() + 500ms, file.as<Page>().head).word;
+  known_bug("undated-leap-takes-twice-its-length", now(clock).time_ns <= ns(rig.truth() + 67us));
 }
 
 TEST_F(Order, AJumpBackWithinAQuantumPutsNoMemberBelowAnotherAndNoThreadBelowItsHandle) {

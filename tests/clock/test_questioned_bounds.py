@@ -131,6 +131,25 @@ def test_a_marked_jump_is_not_found_wrong_after_the_region_is_lost(plant):
     assert not is_found_wrong_after_recovery(plant, guest)
 
 
+def test_a_region_that_is_put_back_with_no_agent_is_only_lost(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.kill_agent()
+    aside = guest.region.parent.with_name("aside")
+
+    def is_void(region):
+        return region.read_bytes()[135] & 4 != 0
+
+    guest.region.rename(aside)
+    wait_for(lambda: is_void(aside), 20, "void region")
+    aside.rename(guest.region)
+    wait_for(lambda: not is_void(guest.region), 20, "served region")
+    guest.start_agent("SYNCED")
+    assert not is_found_wrong_after_recovery(plant, guest)
+    causes = {event["cause"] for event in plant.in_guest(guest.name, "events")}
+    assert "lost_page" in causes and "reference_broke" not in causes
+
+
 def test_an_outage_stays_as_long_when_the_counter_jumps_back(plant):
     guest = in_an_outage(plant)
     wait_for(lambda: guest.status()["since_last_sample_ns"] > SECOND, 20, "outage")

@@ -27,7 +27,7 @@ class GuestHistoryTest : public testing::Test {
   void round(Nanos time) {
     report.time = report.paired_host = HostTime{time};
     for (nlohmann::json& event : changes.observe(report)) {
-      event.update({{"logged_utc_ns", time.count()}, {"age_ns", Nanos{125ms}.count()}});
+      event.update({{"logged_utc_ns", (time + lag).count()}, {"age_ns", (125ms + lag).count()}});
       if (keeps_lines) append_events(state.path(), {event.dump()}, 1 << 20);
     }
     extend_record(record_file(state.path()), {Sighting::of(report, {time, HostTime{time}, kTimescale})});
@@ -53,6 +53,7 @@ class GuestHistoryTest : public testing::Test {
   records::GuestReport report = synced_report();
   StatusChanges changes;
   bool keeps_lines = true;
+  Nanos lag{};
 };
 
 TEST_F(GuestHistoryTest, TheGapsAreWhatTheRecordDoesNotReach) {
@@ -82,6 +83,39 @@ TEST_F(GuestHistoryTest, ALogThatEndsInOneDropoutDoesNotSpeakForTheNext) {
   leave(110s);
   come_back(112s);
   EXPECT_THAT(gaps({110s, 112s}), testing::ElementsAre(Period{110s, 112s}));
+}
+
+TEST_F(GuestHistoryTest, LostLinesAreOfNoTimeThatIsProvedGood) {
+  round(109s);
+  keeps_lines = false;
+  leave(110s);
+  come_back(112s);
+  keeps_lines = true;
+  leave(120s);
+  EXPECT_THAT(guest_history(state.path(), "", {{103s, 108s}}).events, testing::IsEmpty());
+  EXPECT_EQ(guest_history(state.path(), "", {{103s, 111s}}).events.at(0).at("lost"), 2);
+}
+
+TEST_F(GuestHistoryTest, ADropoutIsNotListedForTheWaitOfItsLastLine) {
+  leave(110s);
+  lag = 900ms;
+  come_back(112s);
+  EXPECT_EQ(guest_history(state.path(), "", {{112s, 113s}}).events.size(), 2);
+  EXPECT_THAT(guest_history(state.path(), "", {{112010ms, 113s}}).events, testing::IsEmpty());
+}
+
+TEST_F(GuestHistoryTest, ADropoutWhoseEndIsLostWithABootDoesNotLastUntilTheNext) {
+  leave(110s);
+  keeps_lines = false;
+  const std::uint64_t boot = report.first_agent_id;
+  report = synced_report();
+  report.first_agent_id = boot + 1;
+  changes = StatusChanges{};
+  round(150s);
+  keeps_lines = true;
+  leave(160s);
+  const Claims claims = guest_history(state.path(), "", {{120s, 140s}}).claims.at("");
+  EXPECT_THAT(judge(claims, {120s, 140s}), testing::Each(testing::Field(&Part::verdict, Verdict::kUnknown)));
 }
 
 TEST_F(GuestHistoryTest, ALineThatAHeldClockDatesLateIsListedForAllOfItsDropout) {

@@ -4,6 +4,7 @@
 
 #include "events/files.h"
 #include "events/history.h"
+#include "events/roll.h"
 #include "events/watch.h"
 #include "support/scratch_folder.h"
 
@@ -18,6 +19,27 @@ class HostHistoryTest : public testing::Test {
     nlohmann::json line = describe(incident);
     line["logged_utc_ns"] = logged.count();
     append_events(log_folder(logs.path(), "press"), {line.dump()}, 1 << 20);
+  }
+
+  // Release 0.6.0 gave no `tag`.
+  void record(const char* guest, const Period& period, std::uint32_t tag = 0) const {
+    std::filesystem::create_directory(log_folder(logs.path(), guest));
+    const auto slot = transport::Snapshot<Stretch>::of({period, Stretch::Kind::kSynced, Reason::kNone, tag});
+    std::ofstream(record_file(log_folder(logs.path(), guest)), std::ios::app)
+        .write(reinterpret_cast<const char*>(&slot), sizeof slot);
+  }
+
+  // Another guest is there throughout, and the roll has two from second 100 on.
+  void keep_a_roll() const {
+    record("lathe", {0s, 300s}, 1);
+    extend_record(roll_file(logs.path()), {roll_call({0s, 100s}, 1), roll_call({100s, 300s}, 2)});
+  }
+
+  [[nodiscard]] bool is_clear(const Period& period) const {
+    const History history = ask(period);
+    return history.events.empty() && history.unknown_guests.empty() &&
+           std::ranges::all_of(history.claims,
+                               [&](const auto& guest) { return not_good(guest.second, period).empty(); });
   }
 
   [[nodiscard]] History ask(const Period& period) const {
@@ -51,18 +73,53 @@ TEST_F(HostHistoryTest, ADropoutWithAStepInItIsListedOnBothSides) {
 }
 
 TEST_F(HostHistoryTest, AGuestOfTheLastReleaseStaysUntilAllRecordsBreakOff) {
-  const auto record = [&](const char* guest, const Period& period) {
-    std::filesystem::create_directory(log_folder(logs.path(), guest));
-    const auto slot = transport::Snapshot<Stretch>::of({period, Stretch::Kind::kSynced});
-    std::ofstream(record_file(log_folder(logs.path(), guest)), std::ios::app)
-        .write(reinterpret_cast<const char*>(&slot), sizeof slot);
-  };
   record("press", {0s, 50s});
   record("lathe", {0s, 100s});
   record("lathe", {200s, 300s});
   log(not_on_the_host(300s).incident, 300s);
   EXPECT_TRUE(ask({60s, 70s}).claims.contains("press"));
   EXPECT_FALSE(ask({210s, 220s}).claims.contains("press"));
+}
+
+TEST_F(HostHistoryTest, ALineOfAClockThatWasSetBackDoesNotPutItsGuestOnTheHostEarlier) {
+  keep_a_roll();
+  record("press", {100s, 110s}, 1);
+  log({{1, true, 1}, std::string(kGuestMissing), 110s}, 20s);
+  EXPECT_FALSE(ask({50s, 60s}).claims.contains("press"));
+  EXPECT_THAT(ask({50s, 60s}).unknown_guests, testing::IsEmpty());
+  EXPECT_TRUE(is_clear({101s, 109s}));
+}
+
+TEST_F(HostHistoryTest, AGuestsFirstLinesWereLostOnlyWhileTheRollHadIt) {
+  keep_a_roll();
+  log({{1, true, 3}, "marker", 200s, 1s}, 201s);
+  EXPECT_TRUE(is_clear({50s, 60s}));
+  for (const Period& period : {Period{50s, 160s}, Period{150s, 160s}}) {
+    EXPECT_THAT(ask(period).unknown_guests, testing::SizeIs(1));
+    EXPECT_EQ(ask(period).events.at(0).at("missed"), 2);
+  }
+}
+
+TEST_F(HostHistoryTest, WithNoRollTheyMayBeOfAnyTime) {
+  record("lathe", {0s, 300s});
+  log({{1, true, 3}, "marker", 200s, 1s}, 201s);
+  EXPECT_TRUE(ask({50s, 60s}).claims.contains("press"));
+}
+
+TEST_F(HostHistoryTest, LostLinesAreOfNoTimeThatIsProvedGood) {
+  keep_a_roll();
+  record("press", {100s, 150s}, 1);
+  log({{1, true, 3}, "marker", 200s, 1s}, 201s);
+  EXPECT_TRUE(is_clear({110s, 150s}));
+  EXPECT_EQ(ask({110s, 151s}).events.size(), 1);
+}
+
+TEST_F(HostHistoryTest, AGuestThatIsBackMayNeverHaveStopped) {
+  const ScratchFolder regions{"/dev/shm"};
+  static_cast<void>(regions.write("guest-press", ""));
+  record("press", {0s, 50s});
+  log({{1, true, 1}, std::string(kGuestStopped), 50s, 100s}, 150s);
+  EXPECT_TRUE(host_history(logs.path(), regions.path(), "", {{60s, 70s}}).claims.contains("press"));
 }
 
 TEST_F(HostHistoryTest, AWrongStretchHadEndedWhenItWasLogged) {

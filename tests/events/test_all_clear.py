@@ -31,6 +31,11 @@ DAY = 86400 * SECOND
 ASKING = random.Random(0)  # Timing decides how often it draws, so the faults have another.
 
 
+def alarms_among(lines, name):
+    """A guest that has left stays listed, which says nothing of another."""
+    return [line for line in lines if line.get("guest") == name or line["cause"] not in ABSENCES]
+
+
 class Shop:
     """The guest `steady` rides out the others' faults, so that only they can then spoil an all-clear."""
 
@@ -206,13 +211,10 @@ class Shop:
             assert not result.stderr or re.fullmatch(UNWATCHED, result.stderr), result
         return result.returncode, answer
 
-    def all_clears(self, name, since, until, place, but_for_gaps=False):
-        """Of each command. A guest that has left stays listed, which says nothing of another."""
+    def all_clears(self, name, since, until, place):
+        """Of each command."""
         code, lines = self.ask("events", since, until, place)
-        if but_for_gaps:  # The line after lost ones is listed for all the time since the line before them.
-            lines = [line for line in lines if "lost" not in line and "missed" not in line]
-        return (self.ask("audit", since, until, place)[0] == 0,
-                code == 0 and all(line.get("guest") != name and line["cause"] in ABSENCES for line in lines))
+        return self.ask("audit", since, until, place)[0] == 0, code == 0 and not alarms_among(lines, name)
 
     def stretches(self, since, until, place, verdict):
         answer = self.ask("audit", since, until, place)[1] or {"guests": []}
@@ -250,6 +252,9 @@ def check_guest(shop, name, since, until, places, unnamed=()):
     for place in places:
         for good in shop.stretches(since, until, place, "good"):
             assert not taken_in(spoiled, *good), (name, place, good)
+            if good[1] - good[0] > 2 * WIDENING:
+                inner = good[0] + WIDENING, good[1] - WIDENING
+                assert shop.ask("events", *inner, place) == (0, []), (name, place, good)
         for first, last in shop.stretches(since, until, place, "bad"):
             if 0 < last - shop.left.get(name, last) < 2 * SECOND:  # The daemon's next look found it gone.
                 last = shop.left[name]
@@ -295,7 +300,9 @@ def test_no_all_clear_covers_a_spoiled_reading_and_calm_time_has_one(plant):
     assert plant.daemon.poll() is plant.agents["steady"].poll() is shop.applications["steady"].poll() is None
     tenths = [(start, start + SECOND // 10 - 1) for calm in calms for start in range(*calm, SECOND // 10)]
     for place in *shop.whole_host(), *shop.places_of("steady"), shop.own_place("steady"):
-        unclear = [tenth for tenth in tenths if not all(shop.all_clears("steady", *tenth, place, True))]
+        unclear = [tenth for tenth in tenths if not all(shop.all_clears("steady", *tenth, place))]
         print(f"{place}: both commands clear {1 - len(unclear) / len(tenths):.1%} of {len(tenths) / 10} s")
         assert len(unclear) <= len(tenths) / 100, shop.ask("audit", *unclear[0], place)
-        assert not any(shop.stretches(*calm, place, "bad") for calm in calms), place
+        for calm in calms:  # What is not clear may be unknown, but never bad.
+            assert not shop.stretches(*calm, place, "bad"), place
+            assert not alarms_among(shop.ask("events", *calm, place)[1], "steady"), place

@@ -7,8 +7,9 @@ import time
 
 import pytest
 from ailing_disk import hung, own_mounts  # noqa: F401
+from plant import Plant
 from rig import PREFIX, wait_for
-from test_audit import text_of
+from test_audit import good_moment, text_of
 
 
 def test_a_host_that_boots_keeps_the_logs_of_all_that_it_can_serve_and_of_256_that_left(plant):
@@ -41,6 +42,30 @@ def test_the_roll_has_no_gap_at_a_restart_of_the_daemon(plant, end):
     plant.start_daemon()
     wait_for(moment_on_the_roll, 60, "next daemon's roll")
     assert unknown_guests(since) == []
+
+
+def test_a_guest_that_left_in_an_outage_changes_nothing_by_coming_back(plant: Plant) -> None:
+    def is_good(moment: str) -> bool:
+        command = [PREFIX / "bin/cotime", "audit", "--regions", plant.regions, "--since", moment]
+        return subprocess.call([*command, "--until", moment], stdout=subprocess.DEVNULL) == 0
+
+    plant.start_daemon()
+    for name in "steady", "press":
+        plant.boot(name)
+    plant.wait_for_logs()
+    good_moment(("press", "--state", plant.folder / "host"))
+    for process in plant.daemon, plant.agents["press"]:
+        plant.kill(process)
+    for file in plant.folder.glob("press.clock*"):
+        file.unlink()
+    plant.on_host("provision", "press", "--remove")
+    plant.start_daemon()
+    wait_for(lambda: "guest_missing" in str(plant.hosts_log()), 20, "line")
+    moment = wait_for(lambda: is_good(now := text_of(time.time_ns())) and now, 60, "good moment")
+    time.sleep(3)  # The host's verdict is unknown around a guest's coming.
+    plant.boot("press")
+    good_moment(("press", "--state", plant.folder / "host"))
+    assert is_good(moment)
 
 
 def test_both_commands_end_behind_a_daemon_that_waits_for_the_same_disk(plant, own_mounts):  # noqa: F811

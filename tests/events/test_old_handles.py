@@ -1,20 +1,24 @@
 """What `cotime audit` says while one application is without a bound, and the agent is SYNCED."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from counter_file import CounterFile
 from known_bug import known_bug, the_bug
+from plant import Plant
 from prerequisites import require, require_root
-from rig import PREFIX, WITH_BINDING, wait_for
+from rig import PREFIX, WITH_BINDING, agent_command, cotime, daemon_command, wait_for
 from test_audit import SECOND, audit, good_moment, places_of
 
+NOBODY = 65534
 APPLICATION = """
 import cotime, os, sys, time
 if sys.argv[2:]:
@@ -187,6 +191,147 @@ def test_an_agent_that_cannot_search_learns_from_the_daemon_that_its_last_region
         start_in_container(plant)
         wait_for(lambda: list(plant.folder.glob("run/clock.old-*")), 20, "doubt")
     good_moment(host)
+
+
+class Relaunched:
+    """A guest whose agent cannot search, and each of whose lives begins on an empty folder."""
+
+    def __init__(self, plant: Plant) -> None:
+        self.plant, self.region = plant, plant.regions / "guest-press"
+        self.host = "press", "--regions", plant.regions
+        self.user = {"user": NOBODY, "group": NOBODY, "cwd": "/"} if os.geteuid() == 0 else {}
+        for folder in (plant.folder, plant.regions) if self.user else ():
+            os.chown(folder, NOBODY, NOBODY)
+        for program in "cotime-host", "cotime-guest":
+            shutil.copy(PREFIX / "bin" / program, plant.folder)
+        self.start_daemon()
+        self.launch(plant.folder / "guest/last-page")
+        plant.wait_for_logs()
+
+    def start(self, command: Callable[[Path, Path], list]) -> subprocess.Popen:
+        program, *flags = command(self.plant.regions, self.plant.folder)
+        return self.plant.start(self.plant.folder / program.name, *flags, **self.user)
+
+    def start_daemon(self) -> None:
+        self.daemon = self.start(daemon_command)
+
+    def hold_daemon_up(self) -> None:
+        self.daemon.send_signal(signal.SIGSTOP)
+        os.waitpid(self.daemon.pid, os.WUNTRACED)
+
+    def launch(self, until_there_is: Path) -> None:
+        self.agent = self.start(agent_command)
+        wait_for(until_there_is.exists, 20, until_there_is.name)
+
+    def shut_down(self) -> None:
+        self.plant.kill(self.agent)
+        for file in self.plant.folder.glob("clock*"):
+            file.unlink()
+
+    def relaunch_on_a_new_region(self) -> None:
+        self.shut_down()
+        self.region.unlink(missing_ok=True)
+        self.launch(self.plant.folder / "clock.sock")
+
+
+def test_a_life_that_the_daemon_never_saw_leaves_no_doubt_behind(plant: Plant) -> None:
+    guest = Relaunched(plant)
+    with guest.region.open():  # So the third life ends before it has been cleared.
+        guest.hold_daemon_up()
+        for _ in range(2):
+            guest.relaunch_on_a_new_region()
+        guest.daemon.send_signal(signal.SIGCONT)
+        assert wait_until_judged(guest.host) == ["old_page"]
+        plant.kill(guest.agent)
+    guest.relaunch_on_a_new_region()
+    good_moment(guest.host)
+
+
+@pytest.mark.parametrize("late", [
+    "a little", pytest.param("very", marks=known_bug("relaunch-stays-unknown"))])
+def test_a_relaunch_on_the_same_region_is_good_beside_a_late_daemon(plant: Plant, late: str) -> None:
+    guest = Relaunched(plant)
+    guest.hold_daemon_up()
+    guest.shut_down()
+    guest.launch(plant.folder / "clock.sock" if late == "very" else plant.regions / "in-use-press")
+    time.sleep(0.55)  # An agent does not wait this long for a holder to let go.
+    guest.daemon.send_signal(signal.SIGCONT)
+    cause = wait_until_judged(guest.host)
+    with the_bug():
+        assert cause == [None]
+
+
+@known_bug("relaunch-stays-unknown")
+def test_so_is_one_whose_region_was_deleted_in_an_outage(plant: Plant) -> None:
+    guest = Relaunched(plant)
+    plant.kill(guest.daemon)
+    guest.relaunch_on_a_new_region()
+    guest.start_daemon()
+    cause = wait_until_judged(guest.host)
+    with the_bug():
+        assert cause == [None]
+
+
+def test_a_loss_that_no_daemon_saw_is_not_forgotten_while_another_guest_leaves(plant: Plant) -> None:
+    guest = Relaunched(plant)
+    other = plant.regions / "guest-lathe"
+    agent = plant.start(plant.folder / "cotime-guest", "--regions", plant.regions, "--name", "lathe",
+                        "--clock", plant.clock("lathe"), "--state", plant.folder / "lathe", **guest.user)
+    wait_for((plant.folder / "lathe/last-page").exists, 20, "note of the boot")
+    plant.kill(agent)
+    with guest.region.open(), other.open():
+        plant.kill(guest.daemon)
+        guest.relaunch_on_a_new_region()
+        guest.start_daemon()
+        assert wait_until_judged(guest.host) == ["old_page"]
+        other.unlink()
+        guest.relaunch_on_a_new_region()
+        time.sleep(2)  # For the agent to ask the record again.
+        assert wait_until_judged(guest.host) == ["old_page"]
+
+
+def test_a_guest_that_was_wholly_removed_in_an_outage_begins_as_a_new_one(plant: Plant) -> None:
+    def epoch() -> int:
+        return json.loads(cotime("now", "--clock", plant.folder / "clock", "--json").stdout)["epoch"]
+
+    guest = Relaunched(plant)
+    first = epoch()
+    for process in guest.agent, guest.daemon:
+        plant.kill(process)
+    shutil.rmtree(plant.folder / "guest")
+    guest.relaunch_on_a_new_region()
+    guest.start_daemon()
+    good_moment(guest.host)
+    assert epoch() == first
+
+
+def test_a_new_container_needs_no_consent_to_be_behind_the_last(plant: Plant) -> None:
+    require_root()
+    plant.start_daemon("off", "--reference", "tai", "--steering-limit-ppm", 1)
+    (plant.folder / "run").mkdir()
+    mount = f"mount -t tmpfs none {plant.folder}/run"
+    container = start_in_container(plant, mount)
+    wait_for(lambda: len(list(plant.folder.glob("press/last-*"))) == 2, 20, "notes of the boot")
+    end_container(container)
+    plant.kill(plant.daemon)
+    plant.start_daemon()
+    plant.boot("bystander")
+    start_in_container(plant, mount)
+    good_moment(("press", "--regions", plant.regions))
+
+
+def test_roots_agent_does_not_wait_for_its_search_once_the_daemon_knows(plant: Plant) -> None:
+    require(os.geteuid() == 0 and not has_container(), "a view of every process")
+    for number in range(5000):  # It paces itself as in a crowd, and takes minutes.
+        (plant.regions / f"other-{number}").touch()
+    plant.start_daemon()
+    plant.boot("press")
+    wait_for((plant.folder / "press/last-page").exists, 20, "note of the boot")
+    lose_folder(plant)
+    with (plant.regions / "guest-press").open():
+        (plant.regions / "guest-press").unlink()
+        plant.boot("press")
+    good_moment(("press", "--regions", plant.regions))
 
 
 @known_bug("audit-misses-an-observer-that-read-ahead")

@@ -4,6 +4,7 @@
 
 #include "events/ledger.h"
 #include "support/fake_agent.h"
+#include "support/known_bug.h"
 
 namespace cotime::events {
 namespace {
@@ -92,6 +93,38 @@ TEST_F(WatchTest, ADeadAgentsGuestDropsOutWhenItsMarginEndsAndOnlyOnce) {
   EXPECT_THAT(look(51s), ElementsAre("agent_down 30+20"));
 }
 
+TEST_F(WatchTest, ARestoredLogIsToldAgainHowItsOpenDropoutEnded) {
+  look(35s);
+  const std::vector<Incident> backup = lines;
+  recover(Cause::kAgentDown, 30s, 20s);
+  look(51s);
+  lines = backup;
+  watch.log_has_changed();
+  EXPECT_THAT(look(52s), ElementsAre("agent_down 30+20"));
+  watch.log_has_changed();
+  look(53s);
+  EXPECT_EQ(lines.size(), 2);
+}
+
+TEST_F(WatchTest, AReportOnAnotherTimescaleIsNotDatedByThisOne) {
+  const Moment now{35s + kUtcOffset, HostTime{1000h}, report.epoch + 1};
+  EXPECT_THAT(log(watch.observe({monitor::condition_of(*region, false, now.reference), now})),
+              ElementsAre("agent_silent 35+"));
+}
+
+TEST_F(WatchTest, UnlessItHasTheSameTimes) {
+  const Moment now{35s + kUtcOffset, HostTime{35s}, report.epoch + 1};
+  EXPECT_THAT(log(watch.observe({monitor::condition_of(*region, false, now.reference), now})),
+              ElementsAre("agent_silent 30+"));
+}
+
+TEST_F(WatchTest, NorByOneThatIsAheadByLessThanTheUptime) {
+  const Moment now{35s + kUtcOffset, HostTime{24h}, report.epoch + 1};
+  log(watch.observe({monitor::condition_of(*region, false, now.reference), now}));
+  ASSERT_EQ(lines.size(), 1);
+  known_bug("new-timescale-backdates-a-dropout", lines[0].began_utc >= kUtcOffset);
+}
+
 TEST_F(WatchTest, AMarkerEndsSyncedWithoutTheAgent) {
   ++region->host_status.marker;
   EXPECT_THAT(look(5s), ElementsAre("marker 5+"));
@@ -159,6 +192,11 @@ TEST_F(WatchTest, ARegionThatHasJustBeenCutShortIsNoStop) {
   look(3s);
   EXPECT_THAT(look_at_blank(4s), IsEmpty());
   EXPECT_THAT(log(watch.observe_deleted({{}, {kUtcOffset + 5s}})), ElementsAre("region_deleted 0+"));
+}
+
+TEST_F(WatchTest, NorIsOneThatHasBeenLengthenedAgain) {
+  look_at_blank(2s);
+  EXPECT_THAT(look_at_blank(3s), ElementsAre("region_deleted 0+"));
 }
 
 TEST_F(WatchTest, ADropoutEndsWhenItsGuestLeaves) {

@@ -63,7 +63,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     require(find_ptp_domain(searched, domain) || searched.harmed, "a sound reply gives the domain");
   TimeDaemon peer{input};
   const host::PtpReport report =
-      input.ConsumeBool() ? ask_ptp4l(peer, domain) : host::PtpReport{ask_chronyd(peer)};
+      input.ConsumeBool() ? ask_ptp4l(peer, domain) : host::PtpReport{ask_chronyd(peer).source};
   const records::TimeSource& source = report.source;
   const bool following = source.state == SourceState::kFollowing;
   require(following || peer.harmed, "sound replies are understood");

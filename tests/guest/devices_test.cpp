@@ -101,6 +101,17 @@ TEST_F(Devices, ADaxDeviceIsKnownByItsNamespace) {
   EXPECT_EQ(mode(foreign), fs::perms{0600});
 }
 
+// mount-region runs again only before the next start.
+TEST_F(Devices, AStartDoesNotWaitForAPmemDeviceThatIsAPlainDisk) {
+  plug("0000:00:05.0", 0, 4096, "0x105b\n");
+  fs::create_directories(scratch / "sys/block");
+  fs::create_symlink("../devices/pci0000:00/0000:00:05.0/virtio2/ndbus0/region0/namespace0.0/block/pmem0",
+                     scratch / "sys/block/pmem0");
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_THROW(static_cast<void>(guest::await_devices(scratch.path())), std::runtime_error);
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds{5});
+}
+
 // Linux crashes if the descriptor that is mapped was opened before the driver let go of the device's lock.
 TEST_F(Devices, ADaxDeviceIsOpenedAfreshOnceItsLockHasBeenTaken) {
   const auto node = plug_dax("dax0.0", transport::kNamespaceUuid);

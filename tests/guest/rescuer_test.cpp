@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "platform/scheduling.h"
+#include "support/known_bug.h"
 
 namespace cotime::rescue {
 namespace {
@@ -60,14 +61,15 @@ class Rescue : public testing::Test {
   }
 
   // A timing thread, which tells of the gap before each of its rounds. Start it before the rescuer.
-  [[nodiscard]] std::jthread make_rounds(Nanos margin, const std::function<void(Nanos)>& on_round) {
+  [[nodiscard]] std::jthread make_rounds(Nanos margin, const std::function<void(Nanos)>& on_round,
+                                         Nanos rest = 1ms) {
     std::construct_at(&pulses);
     pulses.main.beat(1h);
-    std::jthread timing([this, margin, on_round](const std::stop_token& stop) {
+    std::jthread timing([this, margin, on_round, rest](const std::stop_token& stop) {
       platform::prepare_timing_thread(core);
       for (auto last = Steady::now(); !stop.stop_requested();) {
-        pulses.timing.beat(1ms, slack_within(margin, 1ms));
-        platform::sleep_for(1ms);
+        pulses.timing.beat(rest, slack_within(margin, rest));
+        platform::sleep_for(rest);
         const auto now = Steady::now();
         on_round(now - std::exchange(last, now));
       }
@@ -77,14 +79,16 @@ class Rescue : public testing::Test {
   }
 
   // Unbounded for a round that never came.
-  [[nodiscard]] std::vector<Nanos> gaps_before_lifted_rounds(Nanos margin, std::size_t rounds) {
+  [[nodiscard]] std::vector<Nanos> gaps_before_lifted_rounds(Nanos margin, std::size_t rounds,
+                                                             Nanos rest = 1ms) {
     std::vector<Nanos> gaps(rounds, kUnbounded);
     std::atomic<bool> done = false;
     std::size_t seen = 0;
-    std::jthread timing = make_rounds(margin, [&](Nanos gap) {
+    const auto note = [&](Nanos gap) {
       if (!done && platform::own_priority() > kControllers) gaps[seen++] = gap;
       done = seen == rounds;
-    });
+    };
+    std::jthread timing = make_rounds(margin, note, rest);
     const Rescuer rescuer(pulses, 99);
     static_cast<void>(control_until(done));
     timing = {};
@@ -168,6 +172,23 @@ TEST_F(Rescue, ComesSoonerForAShortMargin) {
       quickest = std::min(quickest, gaps_before_lifted_rounds(margin, 1).at(0));
     EXPECT_LT(quickest, margin);
   }
+}
+
+// A stall of the machine can only lengthen the wait.
+TEST_F(Rescue, WaitsForAControllersGapHoweverShortTheMargin) {
+  for (const Nanos margin : {30ms, 20ms, 5ms})
+    EXPECT_GE(gaps_before_lifted_rounds(margin, 1).at(0), kWaitForAGap);
+}
+
+TEST_F(Rescue, ComesWithinAMarginOf8Ms) {
+  const Nanos gap = gaps_before_lifted_rounds(8ms, 1).at(0);
+  known_bug("shortest-margins-wait-for-a-gap", gap < 8ms);
+}
+
+// Rounds that are far apart could miss every gap of a controller that has begun to yield again.
+TEST_F(Rescue, WaitsForAGapAgainAfterARest) {
+  constexpr Nanos kRest = 100ms;
+  for (const Nanos gap : gaps_before_lifted_rounds(400ms, 3, kRest)) EXPECT_GE(gap, kRest + kWaitForAGap);
 }
 
 TEST_F(Rescue, KeepsRoundsOnTimeOnceItHasFoundAControllerThatNeverYields) {

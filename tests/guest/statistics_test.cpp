@@ -142,6 +142,18 @@ TEST_F(StatisticsTest, ADropoutWithALostPageAndANewTimescaleKeepsItsStart) {
   EXPECT_EQ(report.widest_recent_error, kUnbounded);
 }
 
+TEST_F(StatisticsTest, AlsoIfTheNewPageBeganOnTheOldTimescale) {
+  statistics.note_utc({0, 1000h});
+  answered(model_at(100ms));
+  model = {};
+  restart();
+  model = model_at(10s, Status::kHoldover);
+  answered(on_timescale(1, model_at(10s, Status::kHoldover, 1h)));
+  statistics.note_utc({1, 999h});
+  answered(on_timescale(1, model_at(10100ms, Status::kSynced, 1h)));
+  EXPECT_EQ(report.history.numbered(1).length, 10s);
+}
+
 TEST_F(StatisticsTest, NorIsAStepOfTheReferencePartOfADropoutThatAnotherAgentEnds) {
   statistics.note_utc({0, 1000s});
   restart();
@@ -195,6 +207,14 @@ TEST_F(StatisticsTest, AFrozenPauseDoesNotExcuseTheDropoutBeforeIt) {
   unanswered(on_timescale(1, model_at(6s, Status::kHoldover)),
              {.disruption = Disruption::kMarker, .marked = {1, HostTime{7s}}});
   expect_only(Cause::kAgentHeldUp);
+}
+
+TEST_F(StatisticsTest, SettingTheClockUnderASecondAgentInventsNoWrongStretch) {
+  statistics = Statistics{1, {}, model = {}};
+  unanswered({});
+  restart();
+  answered(on_timescale(1, model_at(10s, Status::kSynced, 1h)));
+  EXPECT_EQ(report.wrong.until, HostTime{});
 }
 
 TEST_F(StatisticsTest, ButACounterThatWasSetBackShowsNoEarlierDropout) {

@@ -187,6 +187,20 @@ def test_a_pending_leap_second_is_passed_on(plant):
         assert leap() == 1
 
 
+@known_bug("fed-guest-leaps-apart-from-its-host")
+def test_but_not_one_that_a_step_has_made_the_host_forget(plant):
+    upsets = plant.folder / "upsets"
+    upsets.write_bytes(bytes(32))
+    # An hour behind, the stand-in never reaches its leap at this machine's next midnight.
+    offset = time.time_ns() - 3600 * 10**9 - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    start_other_host(plant, OTHER_LEAP="1", OTHER_UPSETS=str(upsets), OTHER_UTC=f"{offset} 0")
+    with upsets.open("r+b") as file:
+        file.write(struct.pack("q", 10**6))
+    wait_for(lambda: plant.in_guest("press", "now")["host_clock"]["steps"], 10, "step")
+    with refclock(plant.folder / "feed.sock") as leap, the_bug():
+        assert leap() == 0
+
+
 def test_the_feed_ends_with_the_daemon_although_the_guest_stays_synced(plant):
     """The host's clock may be steered or stepped meanwhile, and chronyd would step the guest's to a guess."""
     start_other_host(plant)

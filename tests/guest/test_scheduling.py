@@ -17,6 +17,16 @@ from stolen_time import StolenTime, require_quiet_machine, unless_time_was_stole
 CORES = sorted(os.sched_getaffinity(0))
 WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
 SAMPLES_PER_LINE = 250
+# It prints a line as it begins, and one for each stall that could cost a round. No task outranks it.
+WITNESS = """import os, time
+os.write(1, b"0 0\\n")
+now = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+while True:
+    time.sleep(0.0002)
+    before, now = now, time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    if now - before > 600_000:
+        os.write(1, b"%d %d\\n" % (before, now))
+"""
 
 needs_real_time = pytest.mark.skipif(subprocess.call(["chrt", "-f", "99", "true"]) != 0,
                                      reason="this user may not use real-time priorities")
@@ -36,35 +46,66 @@ def priorities(process):
     return {stat[1].strip("()"): int(stat[39]) for stat in stats}
 
 
-def synced_without_yielding(plant, seconds=4):
+def blocks_without_yielding(plant, seconds):
+    """The first and last time of each, its widest error, and how many of its samples were SYNCED."""
     with (plant.folder / "samples").open("w") as samples:
         sampler = plant.start(PREFIX / "examples/sampler", seconds, stdout=samples,
                               env={"COTIME_CLOCK": plant.clock("press")}, **on(CORES[-1:], 70))
     assert sampler.wait(20) == 0
-    return [int(line.split()[-1]) for line in (plant.folder / "samples").read_text().splitlines()]
+    return [list(map(int, line.split())) for line in (plant.folder / "samples").read_text().splitlines()]
+
+
+def synced_without_yielding(plant):
+    return [synced for *_, synced in blocks_without_yielding(plant, 4)]
+
+
+def watch_for_stalls(plant, cores):
+    """The function tells if the hypervisor or the kernel stopped one of the cores between two times."""
+    log = plant.folder / "stalls"
+    with log.open("a") as lines:
+        for core in cores:
+            plant.start(sys.executable, "-c", WITNESS, stdout=lines, **on([core], 99))
+    wait_for(lambda: len(log.read_text().splitlines()) >= len(cores), 10, "witnesses")
+
+    def stalled(at, until):
+        stalls = (map(int, line.split()) for line in log.read_text().splitlines())
+        return any(ended > at and began < until for began, ended in stalls)
+
+    return stalled
 
 
 @needs_real_time
 def test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms(plant):
+    """Any dropout fails it, unless the daemon's core or the guest's stood still while that margin ran out."""
+    stalled = watch_for_stalls(plant, [CORES[0], CORES[-1]])
     plant.start_daemon(**on(CORES[:1], 1))  # Any other task could hold it up for that long.
-    for name, core in ("press", CORES[-1]), ("control", CORES[1]):
-        plant.start_agent(name, "--oscillator", "own", "--envelope-step-ppm", 50, **on([core]))
+    plant.start_agent("press", "--oscillator", "own", "--envelope-step-ppm", 50, **on(CORES[-1:]))
 
-    def judged_seconds():
-        """A hypervisor below may stop the daemon for as long as that margin. The control shows that."""
-        for _ in range(30):
-            for name in plant.agents:
-                plant.wait_until(name, "SYNCED")
-            before = plant.in_guest("control", "status")["dropouts"]
-            clean = min(synced_without_yielding(plant, 1)) == SAMPLES_PER_LINE
-            if clean or plant.in_guest("control", "status")["dropouts"] == before:
-                yield clean
+    def is_synced():
+        nonlocal synced_at
+        plant.wait_until("press", "SYNCED")
+        dropouts = plant.in_guest("press", "status")["dropouts"]
+        time.sleep(0.1)  # The rescuer learns of the margin at its next look.
+        stayed = plant.in_guest("press", "status")["dropouts"] == dropouts
+        synced_at = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+        return stayed and plant.in_guest("press", "now")["status"] == "SYNCED"
 
+    def is_clean_for_a_second():
+        wait_for(is_synced, 20, "SYNCED")
+        since = synced_at
+        for first, last, _, synced in blocks_without_yielding(plant, 1):
+            if synced < SAMPLES_PER_LINE:
+                wait_for(lambda: stalled(since - 20_000_000, last), 5, "stall that explains the dropout")
+                print("a stall caused a dropout")
+                return False
+            since = first
+        return True
+
+    synced_at = 0
     with StolenTime(CORES) as stolen:
-        seconds = list(itertools.islice(judged_seconds(), 7))
-    print(seconds)
-    with unless_time_was_stolen(stolen.frozen_s()):
-        assert sum(seconds) >= 4  # It may stop the sampler's core too.
+        clean = sum(itertools.islice(filter(None, (is_clean_for_a_second() for _ in range(40))), 7))
+    with unless_time_was_stolen(stolen.during()):
+        assert clean == 7
 
 
 @needs_real_time

@@ -107,6 +107,7 @@ struct World {
   std::int64_t lifts = 0;       // Markers and handovers.
   std::int64_t lifts_paid = 0;  // Those before the last read that gave a bound,
   HostTime paid_at = start;     // and when that began.
+  HostTime before_late_bend{};  // As far as a handle may have read when one last came into force.
 
   int running = -1;
   int steps_left = 0;
@@ -325,7 +326,9 @@ void check_bound(const Onset& onset, const cotime_reading& got, bool lost) {
   const double drift = std::abs(world.misjudged) * real(reference() - world.paid_at);
   // A handle that is alone may stand at the top of its own quantum too.
   const std::int64_t lifts = world.lifts - world.lifts_paid + (is_private(got.epoch) ? 1 : 0);
-  note(tally.lift, (ahead - world.widest_bound - std::llround(drift)) / std::max<std::int64_t>(lifts, 1));
+  // A late bend pays a lead back in one step. A handle that had read the lead then stands where it was.
+  if (!is_private(got.epoch) || host_time(got.time_ns) > world.before_late_bend)
+    note(tally.lift, (ahead - world.widest_bound - std::llround(drift)) / std::max<std::int64_t>(lifts, 1));
   note(tally.lead, ahead - world.widest_bound);
 }
 
@@ -662,6 +665,10 @@ bool commit_promptly(Ceiling& ceiling, std::uint64_t expected, std::uint64_t val
   }
   const bool drops = guest.held_up && planted != Planted::kLateSwap && planted != Planted::kNoVeto;
   if (drops || !ceiling.compare_exchange_strong(expected, value)) return false;
+  if (guest.held_up) {
+    const Nanos lead = (world.lifts - world.lifts_paid) * kQuantum + Nanos{world.widest_bound};
+    world.before_late_bend = std::max(world.before_late_bend, top_of(reference() + lead));
+  }
   world.rough_rounds += guest.was_rough ? 1 : 0;
   return true;
 }

@@ -4,15 +4,18 @@ import os
 import shutil
 import subprocess
 import time
+from datetime import datetime, timezone
 
 import pytest
 from known_bug import known_bug, the_bug
+from plant import Plant
 from prerequisites import require, require_root
 from rig import PREFIX, cotime, daemon_command, run, wait_for
 from test_lesser_users import DAEMON, as_user, hold
 from test_marking import VOID, Device
 
 CONTAINER = ["unshare", "--pid", "--mount-proc", "--kill-child"]
+BARE_RECORD = 8 * 8193  # The size of a `daemon.lock` in which no daemon has noted its reference.
 
 
 @pytest.fixture
@@ -134,16 +137,97 @@ def test_a_daemon_that_cannot_search_doubts_a_loss_until_root_has_marked_all(pla
     wait_for(lambda: not (plant.regions / "without-region").exists(), 20, "end of the doubt")
 
 
-@known_bug("host-is-good-beside-a-vm-with-no-region")
-def test_it_doubts_one_that_took_the_record_along(plant, press):
+def hosts_verdict(plant: Plant) -> str:
+    """Of a moment at which the guest `steady` is good."""
+    def verdict(*guest: str) -> str:
+        command = [PREFIX / "bin/cotime", "audit", *guest, "--regions", plant.regions, "--since", moment,
+                   "--until", moment]
+        return {0: "good", 1: "bad"}.get(subprocess.call(command, stdout=subprocess.DEVNULL), "unknown")
+
+    for _ in range(600):
+        moment = datetime.now(timezone.utc).isoformat()
+        if verdict("steady") == "good":
+            return verdict()
+        time.sleep(0.1)
+    raise AssertionError("no good moment")
+
+
+def start_daemon_that_cannot_search(plant: Plant) -> None:
+    _, *flags = daemon_command(plant.regions, plant.folder)
+    run("chown", "-R", str(DAEMON), plant.folder / "host")
+    if not (program := plant.folder / "cotime-host").exists():
+        shutil.copy(PREFIX / "bin/cotime-host", program)
+    plant.daemon = plant.start(program, *flags, **as_user(DAEMON))
+
+
+@pytest.mark.parametrize("record", ["lost with it", "begun late"])
+def test_no_host_is_good_after_a_loss_that_its_record_cannot_rule_out(plant: Plant, press: Device,
+                                                                      record: str) -> None:
+    lock = plant.regions / "daemon.lock"
+    wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    if record == "begun late":  # As after an upgrade.
+        lock.unlink()
+        wait_for(lambda: lock.exists() and lock.stat().st_size > BARE_RECORD, 20, "new record")
     plant.kill(plant.daemon)
-    for name in "guest-press", "daemon.lock", "timescale":
-        (plant.regions / name).unlink()
-    _, *flags = daemon_command(plant.regions, plant.regions)
-    plant.start(shutil.copy(PREFIX / "bin/cotime-host", plant.folder), *flags, **as_user(DAEMON))
-    wait_for((plant.regions / "host/events/roll").exists, 20, "roll")
+    press.path.unlink()
+    if record == "lost with it":
+        lock.unlink()
+    start_daemon_that_cannot_search(plant)
+    plant.boot("steady")
+    assert hosts_verdict(plant) == "unknown"
+    press.file.close()
+    cotime("mark", "--all", "--regions", plant.regions)
+    wait_for(lambda: hosts_verdict(plant) == "good", 60, "end of the doubt")
+
+
+def test_a_guest_that_left_at_the_upgrade_is_no_lost_vm(plant: Plant, press: Device) -> None:
+    wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    (lock := plant.regions / "daemon.lock").unlink()
+    wait_for(lambda: lock.exists() and lock.stat().st_size > BARE_RECORD, 20, "new record")
+    plant.kill(plant.daemon)
+    timescale = plant.regions / "timescale"
+    os.truncate(timescale, timescale.stat().st_size - 8)  # Release 0.6.0 wrote a shorter one.
+    press.path.unlink()
+    start_daemon_that_cannot_search(plant)
+    plant.boot("steady")
+    wait_for(lambda: hosts_verdict(plant) == "good", 30, "good moment")
+
+
+@pytest.mark.parametrize("asks", [
+    True, pytest.param(False, marks=known_bug("ended-vm-keeps-its-host-unknown"))])
+def test_the_doubt_ends_with_the_vm_once_root_asks_for_the_status(plant: Plant, press: Device,
+                                                                  asks: bool) -> None:
+    wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    press.path.unlink()
+    wait_for(lambda: press.signal() & VOID, 10, "the daemon to see the loss")
+    plant.kill(plant.daemon)
+    start_daemon_that_cannot_search(plant)
+    plant.boot("steady")
+    assert hosts_verdict(plant) == "unknown"
+    press.file.close()
+    if asks:
+        plant.on_host("status")
     with the_bug():
-        assert (plant.regions / "without-region").exists()
+        wait_for(lambda: hosts_verdict(plant) == "good", 30, "end of the doubt")
+
+
+@known_bug("host-is-good-beside-a-vm-with-no-region")
+def test_no_host_is_good_while_an_application_outlives_its_region(plant: Plant, press: Device) -> None:
+    press.file.close()
+    plant.on_host("provision", "press", "--remove")
+    plant.boot("lathe")
+    hold(plant, 0, mapping(plant.regions / "guest-lathe"))
+    wait_for((plant.folder / "host/events/guest-lathe/watched").exists, 20, "record")
+    plant.kill(plant.daemon)
+    plant.kill(plant.agents["lathe"])
+    (plant.regions / "guest-lathe").unlink()
+    start_daemon_that_cannot_search(plant)
+    plant.boot("steady")
+    deadline = time.monotonic() + 20  # The daemon takes some seconds to find a guest gone.
+    while time.monotonic() < deadline:
+        verdict = hosts_verdict(plant)
+        with the_bug():
+            assert verdict != "good"
 
 
 def test_a_restarted_container_with_shared_memory_of_its_own_has_lost_nothing(plant):

@@ -1,42 +1,48 @@
 """Linux stops a core's controllers for up to 50 ms a second if normal tasks are left under 5% of it."""
 
 import select
-import time
 
 import pytest
 from known_bug import known_bug, the_bug
-from stolen_time import StolenTime, unless_time_was_stolen
-from test_real_time_loops import CORES, on
-from test_turns import boot_beside_loops, may_be_real_time  # noqa: F401
+from prerequisites import could_not_judge
+from stolen_time import StolenTime, raw_seconds, unless_time_was_stolen
+from test_real_time_loops import CORES
+from test_turns import boot_on, may_be_real_time, start_loops  # noqa: F401
 
 
 def stops_of_two_controllers(plant, period_ns, share, seconds):
-    """It ends two seconds after the first."""
-    loops = boot_beside_loops(plant, 2, period_ns, share)
-    for core in CORES[:2]:
-        plant.start(*on(core), "sh", "-c", "while :; do :; done")
-    select.select([loop.stdout for loop in loops], [], [], seconds - 2)
-    time.sleep(2)
-    assert plant.daemon.poll() is None
+    """It ends at the first."""
+    loops = start_loops(plant, CORES[:2], period_ns, share, "busy")
+    select.select([loop.stdout for loop in loops], [], [], seconds)
     for loop in loops:
         assert loop.poll() is None
         loop.kill()
-    stops = sum(len(loop.stdout.readlines()) for loop in loops)
-    print(f"{stops} stops")
+    stops = [line for loop in loops for line in loop.stdout]
+    print(stops)
     return stops
+
+
+@pytest.fixture(autouse=True)
+def throttle(plant, may_be_real_time):  # noqa: F811
+    if not stops_of_two_controllers(plant, 1_000_000, 0.99, 10):
+        could_not_judge("this kernel stops no controller")
 
 
 @pytest.mark.parametrize("period_ns", [125_000, 10_000_000])
 def test_the_daemons_turns_stop_no_controller_that_takes_85_percent(plant, period_ns):
-    # A hypervisor below that takes a core during a turn looks like one stop.
-    with StolenTime(CORES) as stolen:
+    boot_on(plant, CORES[:2])
+    with StolenTime(CORES[:2]) as stolen:
         stops = stops_of_two_controllers(plant, period_ns, 0.85, 6)
-    with unless_time_was_stolen(stolen.frozen_s()):
-        assert stops <= 1
+    assert plant.daemon.poll() is None
+    # Normal tasks also go short in a second for much of which the hypervisor has their core.
+    with unless_time_was_stolen(stolen.frozen_s(raw_seconds() - 1.5)):
+        assert not stops
 
 
 @known_bug("turns-tip-the-kernels-throttle")
 def test_nor_one_that_takes_94_percent(plant):
+    boot_on(plant, CORES[:2])
     stops = stops_of_two_controllers(plant, 1_000_000, 0.94, 25)
+    assert plant.daemon.poll() is None
     with the_bug():
-        assert stops == 0
+        assert not stops

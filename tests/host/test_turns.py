@@ -27,9 +27,9 @@ def tied_to(cores):
     return {"preexec_fn": lambda: os.sched_setaffinity(0, cores)}
 
 
-def start_loops(plant, cores, period_ns, share):
+def start_loops(plant, cores, period_ns, share, *words):
     loops = [plant.start(*on(core), PREFIX / "tests/real-time-loop", period_ns, int(period_ns * share),
-                         period_ns * number // len(cores), stdout=subprocess.PIPE)
+                         period_ns * number // len(cores), *words, stdout=subprocess.PIPE)
              for number, core in enumerate(cores)]
     assert all(loop.stdout.readline() for loop in loops)
     return loops
@@ -52,13 +52,16 @@ def complaining_guest(plant):
         yield complain
 
 
-def boot_beside_loops(plant, cores, period_ns, share, *flags):
-    used = CORES[:cores]
-    plant.start_daemon("off", *flags, **tied_to(used))
-    for number, core in enumerate(2 * used):
+def boot_on(plant, cores, *flags):
+    plant.start_daemon("off", *flags, **tied_to(cores))
+    for number, core in enumerate(2 * cores):
         plant.boot(f"guest{number}", "--rescue-priority", 0, **tied_to([core]))
     wait_for(lambda: raised(plant.daemon) == 0, 20, "normal priority")
-    return start_loops(plant, used, period_ns, share)
+
+
+def boot_beside_loops(plant, cores, period_ns, share, *flags):
+    boot_on(plant, CORES[:cores], *flags)
+    start_loops(plant, CORES[:cores], period_ns, share)
 
 
 @pytest.mark.parametrize(("mode", "cores", "period_ns", "share"),

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "clock/epoch.h"
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -225,6 +226,42 @@ TEST_F(Damage, AFreezeThatAHandoverFindsTakesTheBoundFromEarlierStamps) {
   rig.mend();
   EXPECT_TRUE(distrusted(converted(clock, stamp)));
   EXPECT_TRUE(rig.writer->take_retracted());
+}
+
+TEST(CutRegion, GetsAJumpFoundWrongOnlyIfNobodyHadMarkedIt) {
+  const auto is_found_wrong = [](bool marked) {
+    Rig rig;
+    rig.set(HostTime{5000s}, Rig::kTimescale);
+    rig.advance(4ms);
+    const Handle clock = rig.open();
+    if (marked) rig.mark();
+    rig.jump(-1ms);
+    if (!marked) {
+      EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+    }
+    fs::resize_file(rig.sources.region, 0);
+    rig.replace_region();
+    EXPECT_TRUE(rig.mend());
+    rig.resync();
+    return rig.writer->take_retracted().has_value();
+  };
+  EXPECT_TRUE(is_found_wrong(false));
+  known_bug("lost-marker-is-found-wrong", !is_found_wrong(true));
+}
+
+TEST(LostRegion, AnotherTimescaleCountsOnlyAgainstAReferenceThatCanStep) {
+  for (const clockid_t reference : {CLOCK_MONOTONIC_RAW, CLOCK_TAI}) {
+    Rig rig;
+    rig.host_status().reference = reference;
+    rig.set(HostTime{5000s}, Rig::kTimescale);
+    rig.advance(4ms);
+    rig.writer.reset();
+    ++rig.timescale;
+    rig.replace_region();
+    rig.start_agent();
+    rig.resync();
+    EXPECT_EQ(rig.writer->take_retracted().has_value(), reference == CLOCK_TAI);
+  }
 }
 
 TEST_F(Damage, AHandleThatWasIdleThroughAConsentIsNotHeldAfterItsRegionIsLostWithNoAgent) {

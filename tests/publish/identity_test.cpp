@@ -88,11 +88,22 @@ TEST_F(Identity, NorIsOneWithTheSameInodeOnAnotherMount) {
 }
 
 TEST_F(Identity, ANewContainerUnderAnOldNameOwesNothingToTheOldClock) {
-  rig.writer.reset();
   clock.reset();
-  for (const char* const suffix : {"", kCeilingSuffix, ".lock"}) fs::remove(beside(rig.page, suffix));
-  rig.start_agent();
-  known_bug("new-container-waits-for-consent", rig.writer->current().ceiling == Status::kUnsynced);
+  const platform::Mapping region(rig.sources.region, platform::Access::kWrite, records::kHostStatusOffset);
+  for (const auto& [is_new, is_free, has_moved] :
+       {std::tuple{true, true, false}, {false, true, true}, {true, false, true}, {true, true, true}}) {
+    rig.mend();
+    rig.writer.reset();
+    rig.mark();
+    for (const char* const suffix : {"", kCeilingSuffix, ".lock"}) fs::remove(beside(rig.page, suffix));
+    if (is_new) ++region.as<records::Claim>(records::kClaimOffset).container;
+    rig.sources.region_was_free = is_free;
+    if (has_moved) rig.host_status().serve(++rig.timescale, records::HostStatus::kUnknownReference);
+    rig.start_agent();
+    EXPECT_EQ(rig.writer->current().ceiling == Status::kUnsynced, is_new && is_free && has_moved);
+  }
+  rig.set();
+  EXPECT_NE(rig.writer->current().epoch, Rig::kEpoch);
 }
 
 TEST_F(Identity, AReplacedVmclockIsFollowed) {
@@ -106,6 +117,57 @@ TEST_F(Identity, AReplacedVmclockIsFollowed) {
   ASSERT_EQ(now(clock).status, COTIME_SYNCED);
   ++file.as<records::VmclockPage>().disruption_marker;
   EXPECT_TRUE(distrusted(now(clock)));
+}
+
+TEST_F(Identity, AClockThatMovesToAnotherPathGoesOnNoLowerInANewEpoch) {
+  rig.jump(100s);
+  rig.run_free();
+  const cotime_reading last = now(clock);
+  rig.page = rig.folder / "elsewhere/clock";
+  for (int start = 0; start < 2; ++start) {
+    rig.start_agent();
+    const cotime_reading first = now(rig.open());
+    EXPECT_GE(first.time_ns, last.time_ns);
+    EXPECT_NE(first.epoch, last.epoch);
+    EXPECT_TRUE(distrusted(now(clock)));
+    EXPECT_TRUE(rig.writer->has_stragglers());
+  }
+}
+
+TEST_F(Identity, OneThatMovesBackDoesNotGoOnFromItsOldPage) {
+  clock.reset();
+  const fs::path first = std::exchange(rig.page, rig.folder / "elsewhere/clock");
+  rig.start_agent();
+  clock = rig.open();
+  rig.jump(100s);
+  rig.run_free();
+  const cotime_reading last = now(clock);
+  rig.page = first;
+  rig.start_agent();
+  rig.mend();
+  EXPECT_GE(now(rig.open()).time_ns, last.time_ns);
+  EXPECT_TRUE(rig.writer->has_stragglers());
+}
+
+TEST_F(Identity, AnotherSpellingOfThePathForgetsNoLostPage) {
+  fs::remove(rig.page);
+  ASSERT_TRUE(rig.mend());
+  fs::create_directory_symlink(".", rig.folder / "link");
+  rig.page = rig.folder / "link/clock";
+  for (int start = 0; start < 2; ++start) {
+    rig.start_agent();
+    EXPECT_TRUE(rig.writer->has_stragglers());
+  }
+  clock.reset();
+  rig.mend();
+  EXPECT_FALSE(rig.writer->has_stragglers());
+}
+
+TEST_F(Identity, AChangeOfTheCounterLosesNoNote) {
+  rig.sources.counter.clear();
+  rig.start_agent();
+  EXPECT_TRUE(rig.writer->had_earlier_page());
+  EXPECT_FALSE(rig.writer->has_lost_its_notes());
 }
 
 TEST_F(Identity, FilesThatCannotBeReplacedAreNotEnded) {
@@ -130,6 +192,32 @@ TEST_F(Identity, FilesThatCannotBeReplacedAreNotEnded) {
 }
 
 TEST_F(Identity, ANewHandleOpensUnderSuchAMountToo) {
+  rig.writer.reset();
+  for (const char* const suffix : {"", kCeilingSuffix}) {
+    const int failure = in_child([&]() -> int {
+      if (!get_own_mounts()) return kCannotIsolate;
+      rig.start_agent();
+      const fs::path file = beside(rig.page, suffix);
+      if (::mount(rig.folder.write("empty", "").c_str(), file.c_str(), nullptr, MS_BIND, nullptr) != 0)
+        return kCannotIsolate;
+      EXPECT_THROW(rig.mend(), std::system_error);
+      rig.writer.reset();
+      if (const int result = open_result(rig.page)) return -result;
+      EXPECT_EQ(now(rig.open()).status, COTIME_SYNCED);
+      EXPECT_EQ(now(rig.open()).epoch, now(clock).epoch);
+      ::umount2(file.c_str(), MNT_DETACH);
+      rig.start_agent();
+      EXPECT_FALSE(rig.mend());
+      EXPECT_EQ(fs::hard_link_count(rig.page) + fs::hard_link_count(beside(rig.page, kCeilingSuffix)), 2);
+      return HasFailure() ? 1 : 0;
+    });
+    if (failure == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+    EXPECT_EQ(failure, 0) << suffix;
+  }
+}
+
+TEST_F(Identity, AlsoIfNoAgentHasSeenThatMount) {
+  rig.writer.reset();
   const fs::path empty = rig.folder.write("empty", "");
   const int failure = in_child([&] {
     const bool mounted =

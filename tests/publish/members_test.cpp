@@ -1,12 +1,14 @@
 // Who may write the ceiling, by the file's rights or by a loan.
 #include <grp.h>
 #include <gtest/gtest.h>
+#include <sys/shm.h>
 
 #include "base/shortfalls.h"
 #include "clock/confinement.h"
 #include "clock/glance.h"
 #include "clock/loan.h"
 #include "clock/rig.h"
+#include "clock/socket_permit.h"
 #include "support/known_bug.h"
 
 namespace cotime::clock {
@@ -144,6 +146,115 @@ TEST_F(Membership, SuchAUsersCommandStillGetsTheTimeWithNoBound) {
   rig.mark();
   rig.jump(1h);
   EXPECT_LE(user.ask().time_ns, ns(rig.truth() + 1s));
+}
+
+// The agent has no privilege, and each observer is a process of its own user.
+struct UsersTrails : Membership {
+  struct Read {
+    cotime_reading reading;
+    long faults;
+  };
+
+  void SetUp() override {
+    Membership::SetUp();
+    if (!SocketPermit::has_no_filter()) GTEST_SKIP() << "a handle under a seccomp filter has no trail";
+    if (IsSkipped() || ::unshare(CLONE_NEWIPC) != 0) GTEST_SKIP() << "it takes an IPC namespace";
+    rig.writer.reset();
+    rig.page = rig.folder / "other";
+    fs::permissions(rig.sources.region, fs::perms::all);
+    start_agent();
+  }
+
+  void start_agent() {
+    const bool is_first = !fs::exists(rig.page);
+    agent.emplace(
+        [&] {
+          if (!become(kAgentsUser, kOther)) return false;
+          rig.start_agent();
+          if (is_first) rig.set();
+          return true;
+        },
+        [](char) { return 0; });
+  }
+
+  [[nodiscard]] Helper<Read> observer_of(uid_t user) {
+    return {[&] { return become(user, kOther) && (clock = rig.open()); },
+            [&](char) {
+              rusage start{};
+              rusage end{};
+              ::getrusage(RUSAGE_THREAD, &start);
+              const cotime_reading reading = now(clock);
+              ::getrusage(RUSAGE_THREAD, &end);
+              return Read{reading, end.ru_minflt - start.ru_minflt};
+            }};
+  }
+
+  // Whether a read takes a page fault each time that another user has freed every page that it can.
+  [[nodiscard]] bool can_be_stalled(const Helper<Read>& observer) {
+    const auto free_pages = [&] {
+      if (!become(kUser - 1, kOther)) return 1;
+      const Handle granted = rig.open();
+      const platform::Mapping file(rig.page, platform::Access::kRead);
+      const auto name = file.as<Page>().trails.read().value();
+      const void* const roster = ::shmat(static_cast<int>(name.segment), nullptr, SHM_RDONLY);
+      for (const int segment : static_cast<const Roster*>(roster)->segments) {
+        for (const int flags : {0, SHM_RDONLY}) ::madvise(::shmat(segment, nullptr, flags), 1, MADV_REMOVE);
+      }
+      return 0;
+    };
+    for (int read = 0; read < 10; ++read) {
+      EXPECT_EQ(in_child(free_pages), 0);
+      rig.advance(1ms);
+      if (observer.ask().faults == 0) return false;
+    }
+    return true;
+  }
+
+  void use_up_the_trails() {
+    for (uid_t user = kUser + 10; user < kUser + 10 + Roster::kTrails; ++user) observer_of(user).ask();
+  }
+
+  std::optional<Helper<int>> agent;
+  Handle clock{nullptr, cotime_close};
+};
+
+TEST_F(UsersTrails, CannotBeFreedByAnotherUser) {
+  const Helper<Read> observer = observer_of(kUser);
+  EXPECT_FALSE(can_be_stalled(observer));
+  start_agent();
+  use_up_the_trails();
+  EXPECT_FALSE(can_be_stalled(observer_of(kUser))) << "under the next agent";
+  rig.mark();
+  EXPECT_FALSE(can_be_stalled(observer));
+}
+
+TEST_F(UsersTrails, KeepOrderForAnyNumberOfUsersThoughTheyAndTheAgentHaveLeft) {
+  const Handle member = rig.open();
+  for (uid_t user = kUser + 10; user <= kUser + 10 + Roster::kTrails; ++user) {
+    rig.advance(10ms);
+    const cotime_reading observed = observer_of(user).ask().reading;
+    ASSERT_EQ(observed.status, COTIME_SYNCED);
+    const platform::Mapping file(rig.page, platform::Access::kRead);
+    const Trails trails(file.as<Page>().trails.read().value(), platform::Access::kRead);
+    EXPECT_EQ(trails.highest({.generation = file.as<Page>().head}).top(),
+              top_of(host_time(observed.time_ns)));
+  }
+  rig.advance(10ms);
+  const cotime_reading observed = observer_of(kUser + 12).ask().reading;
+  agent.reset();
+  rig.mark_by_vmclock();
+  EXPECT_GE(now(member).time_ns, observed.time_ns);
+}
+
+TEST_F(UsersTrails, StallNobodyAtAMarkerWithNoDate) {
+  const Helper<Read> observer = observer_of(kUser);
+  rig.mark_by_vmclock();
+  known_bug("any-user-stalls-an-observer", !can_be_stalled(observer));
+}
+
+TEST_F(UsersTrails, NorAUserWhoCameWhenAllWereTaken) {
+  use_up_the_trails();
+  known_bug("any-user-stalls-an-observer", !can_be_stalled(observer_of(kUser)));
 }
 
 }  // namespace

@@ -371,5 +371,19 @@ TEST(AutomaticSaves, OfACrowdAllComeButNotTogether) {
   EXPECT_EQ(saved.size(), guests.size());
 }
 
+TEST(HostSteering, KeepsAStoredFrequencyOnlyWhileItsChangesExplainTheDifference) {
+  guest::HostSteering steering;
+  std::chrono::steady_clock::time_point now;
+  const auto stores = [&](double steering_ppm, int seconds, double learned_ppb) {
+    for (; seconds > 0; --seconds)
+      steering.note({.steering_ppm = steering_ppm}, now += std::chrono::seconds{1});
+    return steering.taken_out_of({.frequency_ppb = learned_ppb}, Calibration{}).frequency_ppb;
+  };
+  EXPECT_EQ(stores(0, 50, 100), 100);
+  EXPECT_EQ(stores(15, 59, 0), 0);
+  EXPECT_NEAR(stores(15, 1, 25'000), 40'000, 1);
+  EXPECT_NEAR(stores(15, 61, -14'900), 100, 1);
+}
+
 }  // namespace
 }  // namespace cotime

@@ -19,7 +19,7 @@ class SteeredRate : public testing::Test {
     for (const Nanos end = raw_ + span; raw_ < end;) {
       raw_ += 50ms;
       gained_ += 50 * ppm;
-      rate_.note(sighting(), kDeclaredPpm, troubled);
+      rate_.note(sighting(), kDeclaredPpm, troubled, lasting_ppm_);
     }
   }
 
@@ -37,6 +37,7 @@ class SteeredRate : public testing::Test {
 
   Nanos raw_ = 100s;
   double gained_ = 0;
+  double lasting_ppm_ = NAN;
   ReferenceRate rate_{sighting()};
 };
 
@@ -48,6 +49,13 @@ TEST_F(SteeredRate, GuestsAllowForBothRatesUntilTheSlewEnds) {
   EXPECT_GE(limit(), 11);
   EXPECT_LE(limit(), 12);
   break_to(-30, 0s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+}
+
+TEST_F(SteeredRate, EvenIfNoTroubleMarksItsEnd) {
+  run(0, 1h);
+  break_to(400, 1s);
+  run(0, 5s);
   EXPECT_EQ(limit(), kDeclaredPpm);
 }
 
@@ -79,6 +87,48 @@ TEST_F(SteeredRate, AndForASlowSlewOfAClockThatWasNotSteered) {
   run(0, 1h);
   break_to(40, 1s);
   known_bug("slew-is-served-and-saved", limit() >= 21);
+}
+
+TEST_F(SteeredRate, ChronydsAnswerTellsSuchASlewFromACorrection) {
+  lasting_ppm_ = 30;
+  run(30, 5s);
+  break_to(5, 1s);
+  lasting_ppm_ = NAN;  // As after a restart.
+  run(5, 50s);
+  EXPECT_NEAR(limit(), 14, 0.5);
+  lasting_ppm_ = 30;
+  break_to(30, 0s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+
+  run(30, 1s);
+  break_to(5, 500ms);
+  lasting_ppm_ = 5;
+  run(5, 50ms);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+}
+
+TEST_F(SteeredRate, EvenIfItComesAfterTheSlewHasBegun) {
+  run(0, 5s);
+  break_to(25, 1s);
+  lasting_ppm_ = 0;
+  run(25, 5s);
+  EXPECT_NEAR(limit(), 13.5, 0.5);
+}
+
+TEST_F(SteeredRate, OrTheDaemonStartedInIt) {
+  lasting_ppm_ = 0;
+  run(25, 5s);
+  EXPECT_NEAR(limit(), 14, 0.5);
+  break_to(0, 0s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+}
+
+TEST_F(SteeredRate, AFalseAnswerNarrowsNothingAndWidensNothingForGood) {
+  lasting_ppm_ = 500;
+  run(20, 61s);
+  EXPECT_EQ(limit(), kDeclaredPpm);
+  break_to(500, 1s);
+  EXPECT_GE(limit(), 241);
 }
 
 TEST_F(SteeredRate, TheEndOfASlewInWhichItStartedWidensNothing) {

@@ -9,11 +9,14 @@ import time
 from collections import namedtuple
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import LIBRARIES, PREFIX, SOURCE, cotime, unpack, wait_for
 
 sys.path.append(str(SOURCE / "tests/packaging"))
 from image import Image  # noqa: E402
 from vm import CAN_SYNC, Vm  # noqa: E402
+
+pytestmark = pytest.mark.skipif(not CAN_SYNC, reason="an emulated guest needs more cores to be SYNCED")
 
 Comparison = namedtuple("Comparison", "utc offset bound disruptions")
 
@@ -47,8 +50,8 @@ def check_within_a_microsecond(found, when):
     assert all(abs(each.offset) <= 1000 + each.bound for each in found)
 
 
-@pytest.mark.skipif(not CAN_SYNC, reason="an emulated guest needs more cores to be SYNCED")
-def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, tmp_path):
+@pytest.fixture
+def vm(plant, tmp_path):
     devices = json.loads(cotime("provision", "press", "--regions", plant.regions, "--json").stdout)["qemu"]
     synchronized = {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")}
     plant.start_daemon("off", "--mode", "poll", env=os.environ | synchronized)
@@ -59,6 +62,10 @@ def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, tmp_pa
     wait_for(lambda: vm.attempt("sleep 1; chronyc -n tracking | grep -q COTM")[1] == 0, 90, "selection")
     vm.sh("system-clock-probe >> /tmp/probe &")
     comparisons(vm, 5)
+    return vm
+
+
+def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, vm):
     steady = comparisons(vm, 10)
     check_within_a_microsecond(steady, "steady")
     status = json.loads(vm.sh("cotime status --json"))
@@ -81,3 +88,21 @@ def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, tmp_pa
         wrong = [each for each in after if abs(each.offset) > 1000]
         print(f"paused for {pause} s: last over 1 us after {(wrong[-1].utc - resumed) / 1e9:.2f} s")
         check_within_a_microsecond([each for each in after if each.utc >= resumed + 3e9], "from 3 s after")
+
+
+@known_bug("fed-clock-stays-set-back")
+def test_a_system_clock_that_is_set_back_is_right_again_within_3_s(vm):
+    def seconds_wrong_after(back):
+        def has_recovered():
+            found.extend(comparisons(vm, 1))
+            wrong = [each for each in found if each.offset < -1e9]
+            return wrong and found[-1] != wrong[-1] and (wrong[-1].utc - wrong[0].utc + 1) / 1e9
+
+        found = []
+        vm.sh(f"date -s @$(($(date +%s) - {back}))")
+        return wait_for(has_recovered, 30, "step")
+
+    assert seconds_wrong_after(20) < 3
+    wrong_for = seconds_wrong_after(6)
+    with the_bug():
+        assert wrong_for < 3

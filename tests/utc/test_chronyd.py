@@ -10,6 +10,12 @@ from rig import wait_for
 from time_daemons import Site
 
 
+def send_sample(path, ahead_s):
+    seconds, micros = divmod(time.time_ns() // 1000, 10**6)
+    with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
+        line.sendto(struct.pack("qqd4i", seconds, micros, -ahead_s, 0, 0, 0, 0x534F434B), str(path))
+
+
 @pytest.mark.parametrize("ahead_s", [0.05, -0.05])
 def test_the_offset_includes_what_is_left_to_slew(plant, ahead_s):
     """This chronyd steers nothing, so all of the offset stays, while its measurements fall to 0."""
@@ -18,9 +24,7 @@ def test_the_offset_includes_what_is_left_to_slew(plant, ahead_s):
     site.daemon()
 
     def has_followed_for_a_while():
-        seconds, micros = divmod(time.time_ns() // 1000, 10**6)
-        with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as line:
-            line.sendto(struct.pack("qqd4i", seconds, micros, -ahead_s, 0, 0, 0, 0x534F434B), str(path))
+        send_sample(path, ahead_s)
         if (source := site.source()).get("state") == "following":
             offsets.append((time.monotonic(), source["offset_ns"]))
         return offsets and offsets[-1][0] > offsets[0][0] + 2

@@ -1,11 +1,14 @@
 """What guests make of a steered reference that is slewed beyond its limit."""
 
 import signal
+import struct
 import time
 
 import pytest
-from rig import wait_for
+from rig import PREFIX, wait_for
+from test_chronyd import send_sample
 from test_restarts import HASTE_FROM, STEP, Host, raw_ns
+from time_daemons import Site
 
 
 def begin_to_slew(plant, monkeypatch, ppm):
@@ -27,6 +30,17 @@ def test_a_slew_is_neither_saved_as_the_guests_frequency_nor_blamed_on_its_count
     assert "envelope_max_ppm" not in plant.in_guest("press", "status")["widened"]
 
 
+def test_nor_is_one_within_the_limit_saved_while_the_guests_estimate_lags(plant, monkeypatch):
+    monkeypatch.setenv("OTHER_HASTE", "15 3600")
+    host = Host(plant, "tai", limit_ppm=20)
+    time.sleep(3)
+    before = plant.in_guest("press", "calibration", "save")["frequency_ppb"]
+    host.upsets[HASTE_FROM] = raw_ns()
+    for _ in range(4):
+        time.sleep(1)
+        assert abs(plant.in_guest("press", "calibration", "save")["frequency_ppb"] - before) < 2000
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_bound_that_is_given_during_a_slew_allows_for_its_end(plant, monkeypatch, restarts):
     host, _ = begin_to_slew(plant, monkeypatch, 300)
@@ -37,6 +51,37 @@ def test_a_bound_that_is_given_during_a_slew_allows_for_its_end(plant, monkeypat
     plant.kill(plant.daemon)
     time.sleep(1)
     assert 300_000 <= plant.in_guest("press", "now")["error_ns"] < 10**8
+
+
+def test_so_does_one_in_a_slow_slew_if_chronyd_means_to_keep_another_rate(plant):
+    def once_fed(condition, what):
+        wait_for(lambda: send_sample(samples, 0) or condition(), 40, what)
+
+    site, samples, upsets = Site(plant), plant.folder / "samples", plant.folder / "upsets"
+    upsets.write_bytes(bytes(32))
+    site.chronyd(f"refclock SOCK {samples} poll -2 filter 1 delay 0.1")
+    daemon = site.daemon("--reference", "tai", "--steering-limit-ppm", 1, OTHER_HASTE="40 3600",
+                         LD_PRELOAD=PREFIX / "tests/other-host.so", OTHER_UPSETS=upsets,
+                         OTHER_UTC=f"{time.time_ns() - raw_ns()} 0")
+    plant.boot("press")
+    once_fed(lambda: site.source().get("state") == "following", "chronyd's choice")
+    disruptions = plant.in_guest("press", "now")["disruptions"]
+    with upsets.open("r+b") as file:
+        file.write(struct.pack("4q", 0, 0, 0, raw_ns()))
+    once_fed(lambda: plant.in_guest("press", "now")["disruptions"] != disruptions, "the alarm")
+    once_fed(lambda: plant.in_guest("press", "now")["error_ns"] < 10**6, "a bound")
+    time.sleep(2)
+    plant.kill(daemon)
+    time.sleep(1)
+    assert 40_000 <= plant.in_guest("press", "now")["error_ns"] < 10**8
+
+
+def test_a_slew_is_forgotten_with_its_timescale(plant, monkeypatch):
+    host, _ = begin_to_slew(plant, monkeypatch, 3000)
+    plant.kill(plant.daemon)
+    host.upsets[HASTE_FROM], host.upsets[STEP] = 0, 100 * 10**9
+    host.start()
+    plant.boot("lathe")
 
 
 def test_an_outage_is_held_to_the_limit_that_guests_had_in_it(plant):

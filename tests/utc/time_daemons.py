@@ -48,10 +48,10 @@ class Site:
                                 "pidfile /run/chronyd.pid", "bindcmdaddress /", *directives,
                                 env=os.environ | {"LD_LIBRARY_PATH": str(root / "usr/lib/x86_64-linux-gnu")})
 
-    def daemon(self, packaged=True):
+    def daemon(self, *flags, packaged=True, **clocks):
         deputy = {"COTIME_SOURCE_DEPUTY": "/run/cotime-source"} if packaged else {}
         return self.plant.start(*self.inside, *daemon_command(self.plant.regions, self.plant.folder / "host"),
-                                env=os.environ | deputy | {"COTIME_TIME_SOURCE": "auto"})
+                                *flags, env=os.environ | deputy | clocks | {"COTIME_TIME_SOURCE": "auto"})
 
     def source(self):
         with contextlib.suppress(AssertionError):  # The daemon has yet to start.
