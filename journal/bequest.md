@@ -29,8 +29,7 @@ An old copy of the region is told from the true one only by the ceiling's genera
 A consent from the host names an epoch, which is lost with both files. If one stands, the bequest is passed over and the clock starts afresh. That is the one step back that it allowed.
 
 A container that is made anew has the kernel's old boot id, so its agent cannot tell that from a lost folder. The tester of the core changed the host's reference from `tai` to `raw` between two containers.
-With 0.5.0 the second was SYNCED in 0.2 s. It now waits for consent, also if 0.5.0 ran in between, since that release leaves the bequest alone.
-We kept this. Nothing shows that no handle of the old clock is left, and a guest whose page was kept has always waited there.
+With 0.5.0 the second was SYNCED in 0.2 s. The bequest made it wait for consent. It now [does so only if a handle of the old clock may be left](bugs/new-container-waits-for-consent.md).
 
 ## What a marker adds
 

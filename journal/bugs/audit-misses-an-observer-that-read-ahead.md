@@ -7,8 +7,19 @@ The agent is SYNCED, and `cotime audit` calls that hour good. Each of the handle
 
 **Cause.** The record is of the clock that the agent publishes. The handle's mark is in its own memory.
 
-**Why it stays.** Take two histories with the same two jumps, in one of which the observer reads between them. An observer can write none of the clock's files, so the agent sees the same in both.
-It must call both good, or call no time good in a guest that may have observers.
+**Tried.** Most observers leave a trail. [A patch](../../experiments/witnesses/trail.patch) has the agent's main thread remember the furthest time in any trail, and call the time unknown until the clock has reached that. Each case was run once, on the real programs.
+
+| after the leap | `audit` |
+|---|---|
+| nothing else happens | unknown, which is right |
+| another observer of that user reads | still good. A trail is one word for all of them, and gives way to any reading of a later round |
+| another reads later, and the agent restarts | good again |
+| the observer exits | still unknown, though no handle is ahead. That lasts for the length of the leap |
+
+So it fails for any user who has two programs, and one short-lived observer in a leap of years would take the audit away for the rest of the boot. Any user could also do that on purpose.
+A second word that never falls would mend the two middle rows, but not the last. Left to try: a count of the handles that stand, which ends with their processes.
+
+**With no trail, no fix is possible.** Take two histories with the same two jumps, in one of which the observer reads between them. It can write none of the clock's files, so the agent sees the same in both.
 
 | option that lost, on paper | why |
 |---|---|
