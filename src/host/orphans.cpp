@@ -71,6 +71,7 @@ bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
   const bool is_over = platform::is_ready(search_);
   if (is_over) {
     strays_ = search_.get();
+    if (strays_.saw_everything) doubts_the_record_ = false;
     next_search_ = now + kLookAtLaunches;
     if (doubts_the_record_ && !strays_.may_be_more && strays_.guests.empty() &&
         regions::may_have_lost_a_vm(regions_))

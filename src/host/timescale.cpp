@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/errors.h"
 #include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "platform/file_facts.h"
@@ -158,15 +159,15 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   const bool recent = earlier.has_value();
   if (!earlier) earlier = read_from_disk(options.state, steering_of_witness(reference));
   if (!earlier || earlier->boot != record_.boot || (!recent && is_in_a_new_place(options))) {
-    regions::AllowList(options.regions).note_complete();
+    despite_lost_files([&] { regions::AllowList(options.regions).note_complete(); });
   } else {
-    regions::AllowList(options.regions).note_earlier_daemon();
+    despite_lost_files([&] { regions::AllowList(options.regions).note_earlier_daemon(); });
   }
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
   Reference::News& news = reference.news();
   const bool stale = recent && is_short(options.regions);  // The last daemon kept no notes.
-  if (stale) regions::AllowList(options.regions).tell_vms_apart();
+  if (stale) despite_lost_files([&] { regions::AllowList(options.regions).tell_vms_apart(); });
   news.notes = open_notes(options.regions, record_.boot, stale);
   // The kernel's clocks have the witness's own oscillator.
   const double allowed_ppm = options.steering_limit_ppm - (reference.is_device() ? 0 : kWitnessPpm);

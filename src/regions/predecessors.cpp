@@ -314,7 +314,8 @@ Strays find_strays(const fs::path& folder, Record record) {
   for (const Predecessor& earlier : search.run(record).found) {
     if (!earlier.holders.empty()) strays.guests.insert(earlier.guest);
   }
-  strays.may_be_more = has_lost_a_vm(folder) && !search.saw_everything();
+  strays.saw_everything = search.saw_everything();
+  strays.may_be_more = has_lost_a_vm(folder) && !strays.saw_everything;
   return strays;
 }
 

@@ -50,6 +50,7 @@ struct Predecessors {
 struct Strays {
   std::set<std::string> guests;
   bool may_be_more = false;  // A VM's region is lost, and may be in a process that was not searched.
+  bool saw_everything = false;
 };
 
 // A search that saw everything strikes the regions that nobody has off the folder's record. With kMend, it
