@@ -15,6 +15,6 @@ Our first guess came from 240 guests on 4 cores, where that thread waited 6 s fo
 
 Faults then landed at most 0.25 s late, and the agents took 1,320%.
 
-**Open.** On time, the churn shows a miss that the lateness had hidden. In one run, rebooted guests went 18 times through two lives of 2 s with no SYNCED, though their exchanges proved it. No steady guest dropped out. This is not traced, and may be a herd after all.
+On time, the churn showed [a real herd](rebooted-guests-flood-the-daemon-with-questions.md), which a later fix had brought.
 
 **Test.** tests/sim/live/test_churn.py. It needs many cores to fail without the fix.

@@ -2,7 +2,6 @@
 
 import os
 
-import pytest
 from lab import Lab
 
 CORES = min(32, len(os.sched_getaffinity(0)))
@@ -28,10 +27,5 @@ def test_the_simulator_keeps_up_and_no_guest_drops_out(tmp_path):
     (tmp_path / "churn.toml").write_text(SCENARIO)
     with Lab(tmp_path, cores_for_a_run=CORES) as lab:
         run = lab.start("out", tmp_path / "churn.toml").result()
-    late = [each for each in run.report["breaches"]
-            if "it could be proved" in each["what"] and 4 * TWELFTH <= each["guest"] < 10 * TWELFTH]
-    assert late == run.report["breaches"], run.output
-    run.assert_held(late and {"recovery_3s": run.report["promises"]["recovery_3s"]["breaches"]})
+    run.assert_held()
     run.assert_none("dropouts")
-    if late:  # It takes many cores, so it cannot be a strict expected failure.
-        pytest.xfail("open bug: guests that reboot in a crowd are not SYNCED before their next reboot")
