@@ -106,7 +106,8 @@ rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
   const RawTime began = writer_.counter().now();
   end_round(sleep.booking);
   unplug_guard_.reset();
-  pulse_.beat(sleep.time, rescue::slack_within(statistics_.report().sync.holdover_margin, sleep.time));
+  pulse_.beat(sleep.time, rescue::slack_within(statistics_.report().sync.holdover_margin, sleep.time,
+                                               round_.host.least_period / rounds::kPlace));
   faults_.sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
   begin_round();
   return wake();

@@ -29,10 +29,15 @@ constexpr Nanos kLeastSlack = std::chrono::milliseconds{1};
 //
 // A guest with no margin has no dropout to fear. If it sleeps long, it is making room for a crowd or for a
 // daemon that is starting, and prompt rescues would take that room.
-[[nodiscard]] constexpr Nanos slack_within(Nanos holdover_margin, Nanos sleep) {
+//
+// Each look of a rescuer may interrupt a neighbour's round. So the more `guests` there are, the more of a
+// short margin goes to the slack.
+[[nodiscard]] constexpr Nanos slack_within(Nanos holdover_margin, Nanos sleep, std::int64_t guests = 1) {
   const Nanos slack = holdover_margin > Nanos::zero() ? (holdover_margin - kWaitForAGap) / 8
                                                       : std::max(4 * sleep, Pulse::kUsualSlack);
-  return std::clamp<Nanos>(slack, kLeastSlack, std::chrono::seconds{1});
+  const Nanos in_a_crowd = std::clamp(holdover_margin / 2, kWaitForAGap, Pulse::kUsualSlack);
+  const Nanos least = kLeastSlack * std::clamp<std::int64_t>(guests, 1, in_a_crowd / kLeastSlack);
+  return std::clamp<Nanos>(slack, least, std::chrono::seconds{1});
 }
 
 class Rescuer {

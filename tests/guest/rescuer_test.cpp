@@ -180,6 +180,12 @@ TEST_F(Rescue, WaitsForAControllersGapHoweverShortTheMargin) {
     EXPECT_GE(gaps_before_lifted_rounds(margin, 1).at(0), kWaitForAGap);
 }
 
+TEST(RescuersSlack, GrowsInACrowdAsFarAsTheMarginAllows) {
+  for (const Nanos margin : {8ms, 20ms}) EXPECT_GE(slack_within(margin, 2ms, 24), kWaitForAGap);
+  for (const Nanos margin : {30ms, 40ms, 85ms, 400ms})
+    EXPECT_LT(2ms + slack_within(margin, 2ms, 1024) + kWaitForAGap, margin);
+}
+
 TEST_F(Rescue, ComesWithinAMarginOf8Ms) {
   const Nanos gap = gaps_before_lifted_rounds(8ms, 1).at(0);
   known_bug("shortest-margins-wait-for-a-gap", gap < 8ms);
