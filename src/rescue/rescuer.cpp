@@ -25,6 +25,10 @@ using Steady = std::chrono::steady_clock;
 // threads sleep through most of it.
 constexpr Nanos kTurn = std::chrono::milliseconds{40};
 
+// In a row, with only a short wait for a gap. That may never meet the gap of a controller with the rounds'
+// period.
+constexpr int kMostHastyTurns = 8;
+
 // Ends a sleep, and does nothing else. On a PREEMPT_RT kernel the timer of a normal thread is served by a
 // kernel thread, which is starved too.
 constexpr int kWakeSignal = SIGURG;
@@ -146,7 +150,9 @@ void Rescuer::run() {
 bool Rescuer::rescue(bool with_all_threads) {
   const Pulse::Time began = Steady::now();
   // No margin shortens the first wait, since a controller that yields must not be interrupted.
-  const bool goes_on = starving_ && began - lifted_at_ < kTurn + kWaitForAGap;
+  const bool goes_on =
+      starving_ && began - lifted_at_ < kTurn + kWaitForAGap && hasty_turns_ < kMostHastyTurns;
+  hasty_turns_ = goes_on ? hasty_turns_ + 1 : 0;
   const Nanos wait = goes_on ? kLeastSlack : kWaitForAGap;
   int turns = 0;
   // The least priority gets the first place in a controller's next gap, and holds nobody up. The other is one

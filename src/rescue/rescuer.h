@@ -83,8 +83,9 @@ class Rescuer {
   std::array<Nanos, 2> cpu_times_{};  // Of the two threads, at the last look.
   bool starving_ = false;             // The last look found no gap in a controller's work.
   Pulse::Time lifted_at_;             // When the last turn above a controller began.
-  platform::Descriptor threads_;      // The folder that lists them.
-  platform::Descriptor calls_;        // Readable while one waits.
+  int hasty_turns_ = 0;
+  platform::Descriptor threads_;  // The folder that lists them.
+  platform::Descriptor calls_;    // Readable while one waits.
   std::optional<Command> command_;
   platform::Doorbell stop_;
   std::jthread thread_;

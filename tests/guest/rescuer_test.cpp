@@ -197,6 +197,16 @@ TEST_F(Rescue, WaitsForAGapAgainAfterARest) {
   for (const Nanos gap : gaps_before_lifted_rounds(400ms, 3, kRest)) EXPECT_GE(gap, kRest + kWaitForAGap);
 }
 
+TEST_F(Rescue, WaitsForAGapAgainFromTimeToTime) {
+  std::atomic<bool> waited_again = false;
+  int waits = 0;
+  const std::jthread timing = make_rounds(400ms, [&](Nanos gap) {
+    if (gap >= kWaitForAGap && platform::own_priority() > kControllers && ++waits == 2) waited_again = true;
+  });
+  const Rescuer rescuer(pulses, 99);
+  EXPECT_TRUE(control_until(waited_again));
+}
+
 TEST_F(Rescue, KeepsRoundsOnTimeOnceItHasFoundAControllerThatNeverYields) {
   std::vector<Nanos> gaps = gaps_before_lifted_rounds(400ms, 100);
   const auto late = [](Nanos gap) { return gap > 40ms; };
