@@ -18,7 +18,9 @@ Only whoever starts the daemon can speed that up, as the packaged weight does.
 The weight is not always enough. With loops at 80% on a very busy VM, three runs with it had 2, 0 and 14 dropouts, most of them far from the restart. In a like run, only 3 to 10% of the calls met a guest.
 [Fewer calls and longer ones](../hold-ups.md#what-lost) did no better.
 
-**Test.** tests/sim/live/test_crushed_hosts.py is expected to fail. A wrong reading there is a plain failure.
+With fast loops, one busy task on each of two cores is enough. At 8 kHz and 85% a gap lasts 19 µs, and only about one round in fifty has a quick exchange. Marked guests were not all back within 4 s in three runs of three.
+
+**Tests.** tests/sim/live/test_crushed_hosts.py is expected to fail. A wrong reading there is a plain failure.
 
 ## With 64 busy guests to a core, an agent starts late
 
@@ -37,12 +39,23 @@ Such agents also warn that a sound disk has timed out, since that limit counts t
 | 256 | yes | 4.15, 6.70 | 3.58, 5.03 | 2.35, 4.02 |
 
 So the weight helps, and is not enough. The main thread used 8 to 16 ms, in 8 to 21 turns. At 64 to a core it never waited over 1.5 s for a core.
-The rest of a slow start is sleep, or the delay of the measuring script, which shared the cores. We did not trace whether it sleeps for its own threads or for a lock that a starved neighbour holds.
+
+**The rest is a queue for a lock of the kernel's.** We booted 64 busy guests on one core, and sampled the kernel stacks of their main threads. Most boots took 2.5 to 4 s, and about one in four took 11 to 21.
+Over half of all samples were waits for a lock, and under one in a thousand for a thread of the agent's own. Once a holder has lost its core, each waiter in turn is handed the lock and must then wait for the core too.
+Only guests that are processes share such locks. A VM has a kernel of its own.
+
+| | boots of over 10 s | the lock |
+|---|---|---|
+| all clocks in one folder | 2 of 4 | a folder's |
+| a folder for each clock | 1 of 4 | that of the folder of regions, mostly to rename a consent that is not there |
+| the same, in a longer run | 2 of 10 | not sampled |
+| no such renaming or deleting (`experiments/agent_start/fewer-locks.patch`) | 2 of 10 | that of `daemon.lock`, and that of System V shared memory |
+
+So the queue only moves to the next lock, and a new region needs at least one. The patch was not kept.
 
 **What is beyond any design.** An agent that shares its guest with one loop gets 23 ms of CPU in 3 s at 64 guests to a core, and 2.9 ms at 512. On a VM whose other cores were full, the main threads of 48 starts used 15 to 21 ms, and waited 1.3 to 2.3 s for a core.
 The slowest starts of those three runs took 2.9 to 3.7 s. So 512 to a core leaves about the time to load a program, but 64 is only a matter of a cheaper start.
 
-**Not tried.** The start could do without the thread that asks for a priority. Its other hand-offs measure the TSC, or keep a hung disk from stopping it.
+**Not tried.** An agent that may take a real-time priority could start at the least one, as the daemon does. The thread that asks for a priority is not the cause, since these agents start none.
 
-**Test.** tests/guest/test_dense_start.py is expected to fail. It has 512 guests on one core, so that it fails every time.
-The case of 64 to a core is `experiments/agent_start/test_dense_boot.py`, whose one run on a full VM took 5.0 s. It is not among the tests, since a quiet machine may pass it.
+**Tests.** Two are expected to fail. tests/guest/test_dense_start.py has 512 guests on one core. tests/guest/test_dense_boot.py has 64, and boots them until a boot takes over 3 s.

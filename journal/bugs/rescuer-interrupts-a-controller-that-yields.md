@@ -13,8 +13,11 @@ A margin of 17 ms has room for that wait only once, so two mistakes that the sho
 - During a command the rescuer looked before anything was due, and took that for a gap. It then began afresh after every turn.
 - It slept out the whole wait though the gap came at once, and so saw the next late round up to 10 ms late.
 
+**That was not all.** The tester of this fix let a controller overrun once, for 0.4 s. If it had the rounds' own period, every later round interrupted it: 987 times in 10 s. The short wait never met its gap.
+So the wait is a full one again after every eight short ones, and such interruptions end within about 0.4 s.
+
 **Where else we looked.** The daemon's calls do not depend on a margin.
 
-**Tests.** `Rescue.WaitsForAControllersGapHoweverShortTheMargin` and `Rescue.WaitsForAGapAgainAfterARest`. `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms` showed the two mistakes, though not in every run.
+**Tests.** `Rescue.WaitsForAControllersGapHoweverShortTheMargin`, `Rescue.WaitsForAGapAgainAfterARest` and `Rescue.WaitsForAGapAgainFromTimeToTime`. `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms` showed the two mistakes, though not in every run.
 
-**Cost.** [The shortest margins lapse](shortest-margins-wait-for-a-gap.md) during the wait.
+**Cost.** [The shortest margins lapse](shortest-margins-wait-for-a-gap.md) during the wait. Beside a controller that never yields, one round in every 0.4 s is 10 ms late.

@@ -2,7 +2,8 @@ cotime_test(guest cotime_guest cotime::cotime)
 target_compile_definitions(guest_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 
 cotime_pytest(chrony system)
-# It starves the kernel's own threads on one core, for which other tests might wait.
+# These starve the kernel's own threads on one core, for which other tests might wait.
+cotime_pytest(dense_boot "live;long" PROCESSORS 2 RUN_SERIAL ON)
 cotime_pytest(dense_start "live;long" PROCESSORS 2 RUN_SERIAL ON)
 cotime_pytest(epochs live)
 cotime_pytest(pauses live)

@@ -38,6 +38,8 @@ def seconds_to_boot(plant, names):
         guest.kill()
     for guest in guests:
         guest.wait()
+    for name in names:
+        (plant.regions / f"guest-{name}").unlink()
     print(f"the last was SYNCED after {took:.2f} s")
     return took
 
@@ -47,7 +49,7 @@ def test_every_guest_is_synced_within_3_s(plant):
     os.sched_setaffinity(0, CORES[:1])
     plant.start_daemon()
     wait_for((plant.regions / "ring").exists, 20, "daemon")
-    for boot in range(10):
+    for boot in range(40):
         took = seconds_to_boot(plant, [f"guest{boot}-{number}" for number in range(GUESTS)])
         with the_bug():
             assert took <= 3
