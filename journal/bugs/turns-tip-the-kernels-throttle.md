@@ -17,4 +17,15 @@ Each figure is of one run. In all of them, every guest was SYNCED within 1.9 s o
 
 **What was tried.** Fewer calls, and longer ones, [cost dropouts and more hold-ups](../hold-ups.md#what-lost). With no turns at all, [such guests are not served](daemon-with-no-priority-misses-its-guests.md). The manual asks for 85% at most.
 
+**A fix is built, and not yet kept:** `experiments/real_time_responders/allowance.patch`. A raised responder measures once a second what share of its core the controllers leave, and pays for its CPU time out of what is over 6%.
+
+| each controller takes | runs of 15 s | stops with the patch |
+|---|---|---|
+| 94% at 1 kHz | 3 | 0 |
+| 94% at 100 Hz | 1 | 0 |
+| 85% at 8 kHz | 1 | 0 |
+| 90% at 8 kHz | 1 | 4, against 1 without cotime. We did not trace why |
+
+It passes the test of 94%, but has not been run on full hosts or in crowds. That is what is left to do. At 94%, guests took over 3 s to be SYNCED with a first version.
+
 **Tests.** tests/host/test_stopped_controllers.py holds the 85%. Its case of 94% is expected to fail.
