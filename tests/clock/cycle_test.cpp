@@ -12,6 +12,7 @@
 
 #include "base/kernel_clocks.h"
 #include "clock/confinement.h"
+#include "clock/observer.h"
 #include "clock/rig.h"
 #include "support/known_bug.h"
 
@@ -392,6 +393,29 @@ TEST_F(Cycle, RingsWithinTheWaitForAnEarlierTickOfTheSameLoop) {
     ASSERT_GE(cotime_cycle_fd(later.get()), 0);
     known_bug("two-cycles-on-one-loop-fire-late", last_setting - last_set_at > 3ms - 150us);
   }).join();
+}
+
+TEST_F(Cycle, OfAnObserverCountsTheTicksOfAPause) {
+  const Handle observer = open_as_observer(rig);
+  const OpenCycle observed = open_cycle(observer, 10ms, 3ms, 1us, 1000);
+  std::uint64_t told = 0;
+  const auto take = [&] {
+    cotime_cycle_turn turn{};
+    if (cotime_cycle_step(observed.get(), &turn, &tick) != COTIME_WAITING && tick.deadline_ns != 0)
+      told += 1 + tick.missed;
+    cotime_cycle_done(observed.get());
+  };
+  take();
+  rig.advance(3ms);
+  take();
+  ASSERT_EQ(told, 1);
+  rig.advance(100ms);
+  rig.mark();
+  take();
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  for (int round = 0; round < 4; ++round) rig.resync(), rig.advance(10ms), take();
+  ASSERT_EQ(Nanos{tick.deadline_ns}, 10'143ms);
+  known_bug("observers-cycle-forgets-its-ticks", told == 15);
 }
 
 TEST_F(Cycle, DoesNotLengthenItsLeadByTheWaitForAnEarlierCycle) {
