@@ -191,6 +191,24 @@ void busy_from_the_start() {
   }
 }
 
+// Its first two rounds each miss a deadline. The others are 40 ms after the ticks of twice its period.
+void overruns_as_it_starts() {
+  std::thread([] {
+    for (Nanos deadline = now();;) sleep_to(deadline += 10ms);
+  }).detach();
+  std::this_thread::sleep_for(100ms);
+  Nanos deadline = time_with_phase(100ms, 40ms);
+  int single_steps = 0;
+  for (int round = 0; round < 10; ++round) {
+    sleep_to(deadline);
+    if (round < 2) std::this_thread::sleep_for(55ms);
+    const std::int64_t steps = (now() - deadline) / 50ms + 1;
+    single_steps += steps == 1 ? 1 : 0;
+    deadline += steps * 50ms;
+  }
+  require(single_steps > 0, "a loop runs at half its rate");
+}
+
 void speeds_up() {
   const Nanos before = lead();
   Nanos deadline{};
@@ -337,6 +355,7 @@ int main(int argc, char** argv) {
                    {"crowded", crowded},
                    {"pulses", pulses},
                    {"speeds_up", speeds_up},
+{"overruns_as_it_starts", overruns_as_it_starts},
                    {"busy_from_the_start", busy_from_the_start},
                    {"jumps_out", jumps_out},
                    {"restarts_beside_chores", restarts_beside_chores},
