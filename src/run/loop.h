@@ -50,6 +50,10 @@ class Loop {
   // Its thread has come back to sleep, for the next period's deadline if it is `regular`.
   void note_return(std::int64_t now, bool regular);
 
+  // A new loop's period may be a few of its true ones, between which it has overrun. A delay that is longer
+  // than its `spare` time would keep it so.
+  void check_room(std::int64_t spare) { let_go_ = let_go_ || (fired_ == 0 && delay_ > spare); }
+
   void count_off_schedule() const;
 
   [[nodiscard]] Tally& tally() const;

@@ -85,6 +85,7 @@ class Sleeper {
       const Look look = look_at_trust();
       if (look.interrupted) return EINTR;
       loop_.follow(look.fix);
+      loop_.check_room(std::max<std::int64_t>(deadline - program_now(CLOCK_MONOTONIC), 0));
       const Aim aim = loop_.aim_at(deadline, look.fix);
       loop_.keep_lead(aim.time);
       spare = std::max(spare, aim.left);

@@ -355,7 +355,7 @@ int main(int argc, char** argv) {
                    {"crowded", crowded},
                    {"pulses", pulses},
                    {"speeds_up", speeds_up},
-{"overruns_as_it_starts", overruns_as_it_starts},
+                   {"overruns_as_it_starts", overruns_as_it_starts},
                    {"busy_from_the_start", busy_from_the_start},
                    {"jumps_out", jumps_out},
                    {"restarts_beside_chores", restarts_beside_chores},
