@@ -42,7 +42,7 @@ Then no member or thread read below another in 20,000 histories of each kind, wi
 As it went into the product, a read cost 1.3 times `clock_gettime` where it had cost 1.1, and 7.0 to 7.4 times with four spinning threads. Six guests of a calm host gave 11 million readings with no alarm.
 Of the 34 kinds of history, 33 held for 20,000 draws. In the other, observers alone with late bends that nothing drops, a marker's lead was 97 µs once. Without the change it was 87 µs at another seed.
 That was the checker's mistake, as a trace of history 23104 showed. Three markers had added 65 µs each at most, and an observer had read their lead. The planted late bend then paid it back in one step, and that handle stood at its own mark.
-The checker took the lead for paid, and blamed the stand on one marker. It now allows such a handle to stand as far ahead as it could have read before that bend.
+The checker took the lead for paid, and blamed the stand on one marker. It now allows such a handle to stand as far ahead as it could have read before that bend. Both kinds with that fault then held for 200,000 draws, and the other 32 for 40,000 fresh ones.
 
 **Tests.** `Order.AJumpBackWithinAQuantumPutsNoMemberBelowAnotherAndNoThreadBelowItsHandle` and `Unseen.AJumpBackWithNoMarkerKeepsOrderAmongMembers`.
 
