@@ -127,3 +127,50 @@ The other marks that went:
 | `rescan-brings-back-removed-devices` | Yes. Where a rescan might bring one back, the script asks for a reboot, and the guest has no clock until then |
 | `dense-boot-outlasts-a-young-margin` | For a boot, with the test's load and limit unchanged. After a pause, a guest in a crowd still enters with a young margin |
 | `lucky-path-enters-late` | For the test's seeds, which now allow no breach. The path is random, so that shows it to be rarer and not impossible |
+
+## The changes after 0.6.0
+
+Another reader judged these from the diffs, and built and ran nothing. The verdicts are model-labelled.
+
+From f53ec575 to c10422f5, it read every change to `tests`, `src/sim/judge`, `scenarios` and the promises.
+From b732e95c to f53ec575, it read only the changes to existing files among these: the promises, `src/sim/judge`, `tests/sim/live`, `stolen_time.py`, `test_few_skips.py`, and the audit's `commands.py`, `timeline.py` and `verdict.py`.
+It did not read the other changed tests of that range, which are over 100 files, or its new tests, or any of the product's code.
+
+From f53ec575 on:
+
+| change | verdict |
+|---|---|
+| The sampler on a margin of 20 ms needs 7 clean seconds of up to 40, not 4 of 7. A dropout with no stall fails it at once | Stricter on a quiet machine, and looser on a noisy one. **Objection:** a stall of 0.6 ms excuses the loss of a 20 ms margin. The skip now goes by the sum of stolen time over all cores, which the usual few percent can reach. The sampler also starts only after 0.1 s of calm |
+| `audit_good` passes over a gap whose last reading was called before the stretch | Looser by that reading's width, and accepted. Its status may date from before the stretch, and a new case checks both sides |
+| `tests/histories/guest.cpp`: a private handle's lead is not counted for each lift, up to where it may have read before a late bend | Looser, and accepted. The whole lead is still counted. The excuse goes by what a handle may have read, not by what it did read |
+| Stopped controllers: no stop is allowed, where one was, and far shorter ones count. The mark is off for 94% | Stricter, with the same shares and lengths. All cases now skip on a kernel that stops no controller |
+| `drawn.cpp` excuses a repeated tick only while a slower loop skips | Stricter |
+| `test_all_clear.py` no longer excuses lost lines, and asks `events` about good stretches | Stricter. Its questions no longer draw from the faults' generator |
+| `timer_cases.cpp`: the two ways to read take turns | Accepted. It changes to the other way five times, not once, but stays there for 90 reads, not 490 |
+| An observer's page faults are provoked by another user, not by its own | Narrower, and accepted. Two cases keep the mark |
+| A new container owes nothing to the old clock only if its region was free and the timescale has changed. The mark is off | Narrower than the marked test, which had neither condition. The new one requires the old clock to count otherwise |
+| The loss of a region with its record is judged by the audit's verdict, and its mark has moved to another scene | A better check. **Objection:** the old scene deleted `timescale` too, and its replacement does not |
+| `test_unseen_steps.py` takes a spoiled reading from after the agent's end | Accepted. An earlier one said nothing of the step |
+| The promises no longer except a false trail | Stricter. It is still an open bug, with a marked test |
+
+Before f53ec575:
+
+| change | verdict |
+|---|---|
+| The herd's judge forgives a shift that guests share, and gives a guest that hurried four phases | Looser. A shared shift crowds nobody, so that is accepted. With four phases, more moves pass by chance |
+| The audit's `recovery_3s` does not count Python's start as silence | Looser, and accepted. The other readers are still judged in that time |
+| `audit_knows` allows `unconfirmed` for an outage that a disruption cut short | Looser, and accepted. No exchange can confirm it |
+| A loss is orphaned if the agent dies before it has run for a whole second | Looser while the agent is held up. But disorder is now excused only where no witness may be left, which is stricter |
+| The crowd of 128 to a core runs for 20 s, not 10 | Accepted. It excused late recovery before too, and now every guest must get a bound |
+| Slow exchanges, disk errors that have passed, and stolen time excuse less | Stricter |
+| Beyond its envelope, a reading may be out by the drift since the last round too | A weaker promise in place of a fix |
+| The promises except programs that miss each other for over 400 ms, where they "hardly ever" had to meet | More exact, but wider |
+| The promises on overshoot, on the system clock's rate and on a paused VM's region | Stricter |
+
+These new tests might fail by chance. None was seen to.
+
+| test | why |
+|---|---|
+| `test_dense_boot.py` | Its bug must show in one of 40 boots, which depends on the machine's speed |
+| `test_an_undated_marker_does_not_excuse_the_dropout_before_it` | Its bug must win a race in one of ten tries |
+| `test_nor_is_one_within_the_limit_saved_while_the_guests_estimate_lags` | It holds a live estimate to 2 ppm after fixed sleeps, with no allowance for a stall |
