@@ -1,6 +1,6 @@
 # A second reading of the proofs and attempts
 
-A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of 43ad7caf. Each name is a file in [bugs/](bugs).
+A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. Each name is a file in [bugs/](bugs).
 The verdicts are model-labelled, by readers that wrote none of the code, from those files and the code. Nothing was run for them, so the files' measurements, and what they say of other programs, are taken as given.
 
 A *proof* shows that no fix can be whole without breaking a promise. A *real attempt* was built and run, and leaves room for a better idea. A row is not accepted if a plain case of it has neither.
@@ -43,6 +43,7 @@ With the lock left, an agent without root has the daemon's doubt but no means to
 **clock-drifts-through-a-wide-proof.** Two truths inside the proof cross, and no reading stays on the right side of both. Leaving the proof first was built, and only hid the crossing.
 
 **undated-leap-takes-twice-its-length.** Order needs a leap that was read, so no clock is SYNCED before the reference has caught up. The factor of two is a choice, so that timers go on.
+A false trail holds the same word as a true one, so order forbids ignoring it too.
 
 **wide-envelope-is-never-synced.** A true bound must grow by the declared step, and so passes 1 µs before the next round.
 
@@ -56,6 +57,14 @@ With the lock left, an agent without root has the daemon's doubt but no means to
 
 **run-second-loop-finds-itself-late.** Two deadlines that are apart cannot both be on time at one tick of one clock. Passing the delay on to timed waits was built, and broke plain time-outs.
 
+**stranded-handle-stands.** To a handle that can open neither new file, time that passed looks like a leap that was marked in the new region. Running on after the handover was built, and gave leads of up to 10.5 s.
+
+**host-is-good-beside-a-vm-with-no-region.** Without root, a guest that was shut down in the outage and one whose application runs on leave the same files. Doubting both was built, and left the host unknown after each such shutdown.
+
+**small-jump-passes-for-drift.** An exchange sees only the sum of a jump and the drift, so any rule that confirms a holdover passes some jump. A stricter one was built, and passed two of eight. The 1 µs is a choice.
+
+**remove-deletes-a-region-in-use.** The daemon of 0.6.0 defeats every lease, and the owner cannot look into root's processes. So a free region looks like a paused VM's. Making that daemon let go was tried, and took a guest's bound.
+
 ## Accepted as a real attempt
 
 **own-oscillator-is-wrong-for-longer.** The fix took 67 late jumps of 80 down to none in a crowd, and 61 down to 2 on a full host. Twice the rate was measured too. An agent that is not run cannot look. The limits of 39 and 488 are choices.
@@ -67,11 +76,11 @@ A handle that can see nothing has only its memory, which is the same as in a pla
 
 **system-clock-lags-a-slew-of-the-host.** Four rates of feed were measured, and a faster one was kept. For fast slews it is also proved, since the error is the change times the delay.
 
-**fed-guest-leaps-apart-from-its-host.** The patch passes both tests, and loses the TAI offset on every other day. Left to try: that patch with a service that sets the offset.
+**fed-guest-leaps-apart-from-its-host.** Three patches were run. One loses the TAI offset. One sets it, against the promise to set no system clock, and still misses a step 6 s before midnight. The third changes nothing where the time zone files are up to date.
 
 **member-reads-below-an-observer.** The trail closed the common case. For a counter that goes back it is proved, as for jump-back-without-a-date. Left to try for containers: the agent lends a trail with the region.
 
-**slew-is-served-and-saved.** Three other rules were built. The one that covered these slews cost a minute of SYNCED at a plain boot. A slew and a correction do give the same looks. Left to try: ask chronyd what it has left to slew.
+**slew-is-served-and-saved.** Three other rules were built. The one that covered these slews cost a minute of SYNCED at a plain boot. Asking chronyd was then built and kept. With no answer, a slew and a correction do give the same looks.
 
 **stamps-lose-their-bound-before-a-handover.** Confirmed stamps now outlast each single loss. For the rest it is proved where a marker may have been lost. Under a running agent it is a choice not to make a conversion wait for the handover.
 
@@ -103,10 +112,35 @@ A handle that can see nothing has only its memory, which is the same as in a pla
 
 **two-cycles-on-one-loop-fire-late.** Three forms were built and measured. The one that was kept cures close pairs, and made some runs of other pairs worse.
 
-## Not accepted
+**first-epoch-is-used-again.** Drawing the id when `daemon.lock` lists a lost region was built. It closed the bug, but parted a guest from its neighbours after a plain removal, and was undone. With that file lost too, it is proved.
+Left to try: root's agent draws the id only if its search finds a holder.
 
-**first-epoch-is-used-again.** "The agent sees just what it sees at a boot" is no longer true. `daemon.lock` says whether somebody may still have a lost region of that name, and `Survivors::are_possible` asks it for the audit's sake. `PageOwner::recalls_a_time` does not.
-The proof holds only where that file is lost too. Left to try: draw the epoch's id when the lock lists such a region.
+**mount-over-a-file-ends-the-clock.** Second names were built, and let new handles open once an agent has seen the mount. Otherwise no path leads a process without privilege to the files. Left to try: keep those names always, and tell a deletion by the count of links.
+
+**kills-and-departures-leave-litter.** The growth is now traced: five sixths is freed memory that the allocator keeps. Trimming was run, and took 2.9 kB a name down to 1.0, but leaves the peak. Left to try: a flush that does not copy every record.
+
+**run-tight-loop-wakes-late.** A mix of sleeps and spins was built. It put 68 to 99% of the ticks on time, but left a lower thread about half of its time or less. Left to try: offer it as an option.
+
+**run-timer-is-early-through-a-duplicate.** Duplicates, `readv` and `preadv2` are fixed. It is proved where no code of ours runs in the read. That does not cover a receiver that is under `cotime run` too. Left to try: pass the timer's identity on over an `exec` or a socket.
+
+**any-user-stalls-an-observer.** A trail for each user was built, and protects the bounded readings of eight users. At an undated marker it is proved only with the agent down, and eight is a choice. Left to try: a setting for that number.
+
+**ended-vm-keeps-its-host-unknown.** Root's commands now end the doubt. A lease through the region's second name was built, and failed because the daemon does not own the file. Left to try: a hook of libvirt's makes root's search as the VM ends.
+
+**interrupted-upgrade-keeps-a-mixed-release.** Finishing the upgrade was built, and cures it when no application runs. The claim that no fix can serve both is no proof, since a package could bring back what dpkg deleted. Left to try: ship a module that reads 0.5.0's page.
+
+**lost-marker-is-found-wrong.** Convicting of nothing after a loss was built, and hid wrong readings. The two histories are the same to the agent, but need not be to the host, which wrote the marker and keeps the log. Left to try: the host notes each marker that it has written, and weighs the finding by that.
+
+**new-timescale-backdates-a-dropout.** Two rules were built. Comparing no timescales dated right dropouts 6 s late, and the one that was kept limits the error to the host's uptime. Left to try: keep the old timescale's offset to UTC for the next daemon.
+
+**relaunch-stays-unknown.** Four causes were fixed. For a region that was deleted with no daemon it is proved, as for audit-misses-a-late-follower. For a daemon that is held up, it is shown only that the agent cannot wait longer.
+Left to try: agent and daemon share one open file, so that a lease can still answer later.
+
+**shortest-margins-wait-for-a-gap.** It is proved up to 8.5 ms, for which a controller that never yields looks like one that will. A shorter wait was built, and interrupted those that do. The rest is a choice. Left to try: a wait that is cut to fit the margin, but never below 8.5 ms.
+
+**undated-marker-excuses-a-dropout.** Taking the held clock's time for the date was built. It cured this case, but logged a plain pause as unplanned. Left to try: a reader that finds the margin over with no marker notes that in the ceiling's file.
+
+## Not accepted
 
 **audit-misses-an-observer-that-read-ahead.** The proof rests on an observer's leaving no record, and most now raise the trail at each bounded reading. It still holds for one that has no trail.
 Left to try: the agent calls the time unknown while the trail stands ahead of the clock. Any user could then cause an unknown, which must be weighed against a false good.
@@ -114,19 +148,14 @@ Left to try: the agent calls the time unknown while the trail stands ahead of th
 **busy-guests-beside-heavy-real-time-loops.** The attempts are real for the loops, and the scheduler's figures are a proof at 512 guests to a core. At 64 there is CPU time enough, nothing was built, and much of a slow start is sleep that nobody has traced.
 Left to try: trace that, and start without the thread that asks for a priority.
 
-**stranded-handle-stands.** It is proved that a handle which can open nothing new cannot keep order with the others. That it stands still is a choice. A member must not run on before the new clock has begun, but that says nothing of the time after, or of an observer.
-Left to try: where the old model is whole, run on to the end of its margin once the new page has its name.
-
-**mount-over-a-file-ends-the-clock.** No proof or attempt is claimed. Left to try: the agent lends the page, as it does the region and the ceiling.
-
-**new-container-waits-for-consent.** The two cases no longer look alike. The region's claim names the agent's container, and the agent now learns whether anybody still had the region. Only the audit uses that. Left to try: a bequest binds nobody if the region was free and the container is another.
-
-**kills-and-departures-leave-litter.** Something was built, but its gain is within its own noise, and the remaining growth was not traced. Left to try: a heap profile, and the merge that the file names.
-
-**run-tight-loop-wakes-late.** The only trial is 0.6.0, which spun through all of a period of 50 µs. Nothing was tried between that and never spinning, though the library's own wait now mixes the two.
-Left to try: wake early by the usual delay, and spin for a bounded share of the spare time.
-
-**run-timer-is-early-through-a-duplicate.** It is proved for `io_uring` and for another process. But the file says that `readv` could be replaced, and that is the case which the test shows. Left to try: replace it, and follow more than one duplicate.
-
 **turns-tip-the-kernels-throttle.** The trials that it cites were judged by hold-ups and dropouts, and report no count of stops. Not stopping a controller matters more than SYNCED, and at 92% there is still room for some turns.
 Left to try: the daemon takes only as much as leaves normal tasks their 5%, and its guests say HOLDOVER if that is too little.
+
+**fed-clock-stays-set-back.** The proof shows only that samples cannot wake chronyd. The promise is that cotime sets no system clock, and to send nothing but samples is a choice. No cure was built.
+Left to try: when the clock is set back, a unit restarts chronyd, or prompts it through its command socket.
+
+**two-unseen-steps-hide-a-pass.** The kernel keeps more than the sum of its steps. A timerfd with `TFD_TIMER_CANCEL_ON_SET`, as in src/library/kernel_clock.cpp, remembers that the clock was set for as long as anybody holds it. What was built helps only while a writer runs.
+Left to try: systemd holds such a timer between two writers, and the next doubts the record only if it was cancelled.
+
+**run-busy-loop-is-late-as-it-locks.** The proof rules out the later tick because some thread would see the clock stand. In a run with one thread, which is asleep just then, none can. The clock already leaves the host's rate to step forward. Nothing was built.
+Left to try: take the later tick, and leave the extra sleep out of the clock, if no other thread has read it meanwhile.
