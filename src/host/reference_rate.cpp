@@ -36,9 +36,10 @@ void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool tro
   const bool departs = apart - doubt > 2 * declared_ppm;
   const Nanos kept = left_ - usual_since_;
   const double slew = std::abs(present_.ppm - lasting_ppm);
-  // The answer may come only after the trouble, or after the daemon's start.
+  // The answer may come only after the trouble. And a chronyd that steers nothing names a rate too.
+  const bool has_moved = departs || usual_since_ == present_since_;
   if (troubled) slew_ppm_ = 0;
-  if ((troubled || now - present_since_ < kLastingRate) &&
+  if (has_moved && (troubled || now - present_since_ < kLastingRate) &&
       slew - present_.doubt_ppm > 2 * declared_ppm + slew_ppm_)
     slew_ppm_ = slew + present_.doubt_ppm;
   if (troubled) {

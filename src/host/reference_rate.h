@@ -30,11 +30,7 @@ class ReferenceRate {
 
   ReferenceRate() = default;
   explicit ReferenceRate(const Sighting& first)
-      : base_(first),
-        next_base_(first),
-        usual_since_(first.after),
-        left_(first.after),
-        present_since_(first.after) {}
+      : base_(first), next_base_(first), usual_since_(first.after), left_(first.after) {}
 
   // While the reference is `troubled`, each rate is measured from the sighting before. `lasting_ppm` is
   // the rate that the time daemon lately meant to keep, or NaN. It can only widen the limit.
