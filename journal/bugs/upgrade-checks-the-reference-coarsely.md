@@ -13,3 +13,5 @@ So a device that steps ahead by some amount in the outage, and a system clock th
 The new daemon can therefore only doubt every upgrade, or none. Each agent does have its own evidence, and uses it at its next exchange.
 
 **Test.** `test_an_upgrade_sees_a_small_step_of_a_ptp_device` in tests/utc/test_restarts.py, expected to fail.
+At first it stepped the device ahead, and passed in 3 runs of 176. That was no false alarm: a reader that comes within 100 µs of the host's publishing finds its clock behind the host's time.
+Of a million readings in a loop, nearly all had then lost their bound, and none with a step back or with no step. So the test steps back.

@@ -137,13 +137,14 @@ def keeps_its_bound_through_an_upgrade(plant, reference, step_ns):
     return plant.in_guest("press", "now")["error_ns"] != UNBOUNDED
 
 
-@pytest.mark.parametrize("step_ns", [0, 100_000])
+@pytest.mark.parametrize("step_ns", [0, 100_000, -100_000])
 def test_an_upgrade_takes_the_bound_only_if_the_reference_has_stepped(plant, step_ns):
     assert keeps_its_bound_through_an_upgrade(plant, "tai", step_ns) == (step_ns == 0)
 
 
 @known_bug("upgrade-checks-the-reference-coarsely")
 def test_an_upgrade_sees_a_small_step_of_a_ptp_device(plant):
-    kept = keeps_its_bound_through_an_upgrade(plant, "/dev/null", 100_000)
+    """It steps back. A reader sees a step ahead for itself, if it reads just as the host publishes."""
+    kept = keeps_its_bound_through_an_upgrade(plant, "/dev/null", -100_000)
     with the_bug():
         assert not kept
