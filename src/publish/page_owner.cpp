@@ -318,6 +318,7 @@ int PageOwner::attach_markers(Files& files) {
   files.page.vmclock.set(vmclock);
   files.page.region.set(region);
   if (const records::Claim& claim = files.claim(); named_.st_ino == 0 && claim.bare_boot == bare_boot_ &&
+                                                   claim.boot != 0 &&
                                                    (sources_.in_vm || claim.container == container_))
     former_boot_ = claim.boot;
   return 0;

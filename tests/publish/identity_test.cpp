@@ -163,6 +163,15 @@ TEST_F(Identity, AnotherSpellingOfThePathForgetsNoLostPage) {
   EXPECT_FALSE(rig.writer->has_stragglers());
 }
 
+TEST_F(Identity, ABlankInTheClaimIsNoNameOfThisBoot) {
+  rig.writer.reset();
+  platform::Mapping(rig.sources.region, platform::Access::kWrite)
+      .as<records::Claim>(records::kClaimOffset)
+      .boot = 0;
+  rig.start_agent();
+  EXPECT_EQ(rig.writer->former_boot(), rig.writer->boot());
+}
+
 TEST_F(Identity, AChangeOfTheCounterLosesNoNote) {
   rig.sources.counter.clear();
   rig.start_agent();
