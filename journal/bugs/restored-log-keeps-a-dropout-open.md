@@ -8,4 +8,4 @@
 
 **Fix.** It tells all that the report shows, as a new daemon does. What the log already has is not written twice.
 
-**Test.** `WatchTest.ARestoredLogIsToldAgainHowItsOpenDropoutEnded`.
+**Tests.** `WatchTest.ARestoredLogIsToldAgainHowItsOpenDropoutEnded`. `test_a_period_whose_lines_are_missing_is_not_called_quiet` expected a gap where the host's log is now whole again. It checks that line, and then loses more dropouts than a report holds.

@@ -6,9 +6,10 @@ import time
 
 import pytest
 from known_bug import known_bug, the_bug
-from rig import cotime, wait_for
+from rig import cotime, of_each_thread, responders_of, wait_for
 
 PUBLISHED_TIME_OFFSET = 136  # In a guest's region.
+SLEEPS = {"219", "230"}  # The system calls restart_syscall and clock_nanosleep.
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
 
@@ -145,22 +146,27 @@ def test_an_undated_marker_does_not_excuse_the_dropout_before_it(plant):
     def vmclock(marker):
         return struct.pack("<4sIH6xQ", b"VCLK", 4096, 1, marker).ljust(4096, b"\0")
 
-    def is_planned(marker):
-        plant.agents["press"].send_signal(signal.SIGSTOP)
-        plant.wait_until_readers_hold_over("press")
-        seen = time.time_ns()
-        with page.open("r+b") as file:
-            file.write(vmclock(marker))
-        plant.agents["press"].send_signal(signal.SIGCONT)
-        ended = wait_for(lambda: [event for event in plant.hosts_log("press") if not event["goes_on"]
-                                  and event["began_utc_ns"] + event["length_ns"] > seen], 20, "its end")
-        return ended[0]["planned"]
+    def stops_asleep():
+        """An agent that is stopped within a round may count the dropout before it sees the marker."""
+        agent.send_signal(signal.SIGCONT)
+        time.sleep(0.01)
+        agent.send_signal(signal.SIGSTOP)
+        os.waitpid(agent.pid, os.WUNTRACED)
+        calls = of_each_thread(agent.pid, "syscall")
+        return all(calls[thread].split()[0] in SLEEPS for thread in responders_of(agent))
 
     page = plant.folder / "vmclock"
     page.write_bytes(vmclock(0))
     plant.start_daemon()
     plant.boot("press", "--vmclock", page)
-    # An agent that is stopped within a round may count the dropout before it sees the marker.
-    planned = any(is_planned(marker) for marker in range(1, 11))
+    agent = plant.agents["press"]
+    wait_for(lambda: stops_asleep() and plant.in_guest("press", "now")["status"] == "SYNCED", 20, "stop")
+    plant.wait_until_readers_hold_over("press")
+    seen = time.time_ns()
+    with page.open("r+b") as file:
+        file.write(vmclock(1))
+    agent.send_signal(signal.SIGCONT)
+    ended = wait_for(lambda: [event for event in plant.hosts_log("press") if not event["goes_on"]
+                              and event["began_utc_ns"] + event["length_ns"] > seen], 20, "its end")
     with the_bug():
-        assert not planned
+        assert not ended[0]["planned"]

@@ -10,6 +10,8 @@ from datetime import datetime, timezone
 import pytest
 from rig import PREFIX, cotime, wait_for
 
+DROPOUTS_IN_A_REPORT = 4
+
 
 def logged(plant):
     return plant.hosts_log("--last", 0)
@@ -212,7 +214,15 @@ def test_a_period_whose_lines_are_missing_is_not_called_quiet(plant, side):
     backup = log.read_bytes()
     drop_out()
     until = moment()
+    if side == "host":  # The daemon logs again what the guest's report still has.
+        log.write_bytes(backup)
+        wait_for(lambda: ends() == 2, 20, "line that is told again")
+        [told] = listed("--since", since, "--until", until, expect=0)
+        assert told["number"] == 2 and "missed" not in told
+        for _ in range(DROPOUTS_IN_A_REPORT):
+            drop_out()
     log.write_bytes(backup)
+    wait_for(lambda: side != "host" or ends() == 1 + DROPOUTS_IN_A_REPORT, 20, "lines that are told again")
     drop_out()
     [teller] = listed("--since", since, "--until", until)
     assert teller["missed" if side == "host" else "lost"] > 0
