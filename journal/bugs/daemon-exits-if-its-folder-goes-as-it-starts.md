@@ -6,7 +6,7 @@
 
 **Cause.** It makes the lock file and then opens it. A start tried again only for a ring that was lost between two such steps.
 
-**Fix.** It tries again for the lock and for its first look at the folder too.
+**Fix.** It tries again for the lock and for its first look at the folder too. A later fix added notes in `daemon.lock` to the start, and the test failed at one of them. They now try again as well.
 
 **The same mistake elsewhere.** The test removes the folder after each `close` of a start in turn. The agent survived that for its regions and for its clock's folder.
 

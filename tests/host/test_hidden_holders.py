@@ -160,21 +160,34 @@ def start_daemon_that_cannot_search(plant: Plant) -> None:
     plant.daemon = plant.start(program, *flags, **as_user(DAEMON))
 
 
-@pytest.mark.parametrize("record", ["lost with it", "begun late"])
+@pytest.mark.parametrize("record", [
+    "lost with it", "lost with the timescale too", "begun late",
+    pytest.param("lost with both copies of the timescale",
+                 marks=known_bug("host-is-good-beside-a-vm-with-no-region"))])
 def test_no_host_is_good_after_a_loss_that_its_record_cannot_rule_out(plant: Plant, press: Device,
                                                                       record: str) -> None:
     lock = plant.regions / "daemon.lock"
     wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    wait_for((plant.folder / "host/timescale").exists, 20, "timescale on the disk")
     if record == "begun late":  # As after an upgrade.
         lock.unlink()
         wait_for(lambda: lock.exists() and lock.stat().st_size > BARE_RECORD, 20, "new record")
     plant.kill(plant.daemon)
     press.path.unlink()
-    if record == "lost with it":
+    if record != "begun late":
         lock.unlink()
+    if "timescale" in record:
+        (plant.regions / "timescale").unlink()
+    if "both copies" in record:
+        shutil.rmtree(plant.folder / "host")
+        (plant.folder / "host").mkdir()
     start_daemon_that_cannot_search(plant)
     plant.boot("steady")
-    assert hosts_verdict(plant) == "unknown"
+    deadline = time.monotonic() + (20 if "both copies" in record else 0)
+    while (verdict := hosts_verdict(plant)) == "unknown" and time.monotonic() < deadline:
+        pass
+    with the_bug():
+        assert verdict == "unknown"
     press.file.close()
     cotime("mark", "--all", "--regions", plant.regions)
     wait_for(lambda: hosts_verdict(plant) == "good", 60, "end of the doubt")
