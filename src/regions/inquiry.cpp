@@ -1,12 +1,15 @@
 #include "regions/inquiry.h"
 
+#include <poll.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "base/errors.h"
+#include "base/kernel_clocks.h"
 #include "platform/file_facts.h"
 #include "platform/lease.h"
-#include "platform/scheduling.h"
 #include "regions/ownership.h"
 #include "regions/regions.h"
 
@@ -15,7 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using platform::Access;
-using Steady = std::chrono::steady_clock;
 
 // The answer is the file's length, which takes no room in a full file system.
 constexpr off_t kYes = 1;
@@ -23,15 +25,36 @@ constexpr off_t kNo = 2;
 constexpr off_t kUnknown = 3;
 constexpr Nanos kPause = std::chrono::milliseconds{5};
 
+// The time allowed, which runs out between the pauses too. A guest reads no clock of the machine's.
+class Patience {
+ public:
+  explicit Patience(Nanos length) : timer_(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)) {
+    const itimerspec once{.it_value = to_timespec(std::max(length, Nanos{1}))};
+    if (timer_.get() < 0 || ::timerfd_settime(timer_.get(), 0, &once, nullptr) != 0)
+      throw_errno("cannot set a timer");
+  }
+
+  // Sleeps for the pause, or until the time has run out.
+  [[nodiscard]] bool outlasts(Nanos pause) const {
+    pollfd end{.fd = timer_.get(), .events = POLLIN};
+    const timespec length = to_timespec(pause);
+    return ::ppoll(&end, 1, &length, nullptr) <= 0;
+  }
+
+ private:
+  platform::Descriptor timer_;
+};
+
 fs::path inquiry_path(const fs::path& folder, const std::string& guest) {
   return folder / (std::string{kInquiryPrefix} + guest);
 }
 
-std::optional<bool> ask_daemon(const fs::path& inquiry, Steady::time_point end) {
+std::optional<bool> ask_daemon(const fs::path& inquiry, const Patience& patience) {
   remove_entry(inquiry);  // A command that was killed may have left one.
   create_entry(inquiry, {}, 0, 0600);
   const platform::Descriptor file = open_entry(inquiry, Access::kRead);
-  while (Steady::now() < end && platform::facts_of(file).st_size == 0) platform::sleep_for(kPause);
+  while (platform::facts_of(file).st_size == 0 && patience.outlasts(kPause)) {
+  }
   remove_entry(inquiry);
   const off_t answer = platform::facts_of(file).st_size;
   return answer == kYes || answer == kNo ? std::optional{answer == kYes} : std::nullopt;
@@ -42,19 +65,16 @@ std::optional<bool> ask_daemon(const fs::path& inquiry, Steady::time_point end) 
 std::optional<bool> is_in_use(const fs::path& folder, const std::string& guest, Nanos patience,
                               Nanos for_first_answer) {
   std::optional<bool> last;
-  const Steady::time_point end = Steady::now() + patience;
+  const Patience for_all{patience};
+  const Patience for_first{std::max(patience, for_first_answer)};
   // Guests that start together all ask through one folder, and one thread of the daemon's.
-  for (Nanos pause = kPause;; pause *= 2) {
+  for (Nanos pause = kPause;; pause = std::min(2 * pause, patience / 8)) {
     auto answer = platform::has_other_openers(open_entry(guest_path(folder, guest), Access::kRead));
-    if (answer == true && daemon_of(folder)) {
-      answer = ask_daemon(inquiry_path(folder, guest),
-                          last.has_value() ? end : std::max(end, Steady::now() + for_first_answer));
-    }
+    if (answer == true && daemon_of(folder))
+      answer = ask_daemon(inquiry_path(folder, guest), last.has_value() ? for_all : for_first);
     if (answer != true) return answer.has_value() ? answer : last;
     last = true;
-    const Nanos left = end - Steady::now();
-    if (left < kPause) return last;
-    platform::sleep_for(std::min(pause, left / 2));
+    if (!for_all.outlasts(pause)) return last;
   }
 }
 
