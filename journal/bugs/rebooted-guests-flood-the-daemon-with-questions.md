@@ -7,7 +7,7 @@
 **Cause.** For the audit's sake, an agent asks the daemon whether anybody still has its region, before it starts its clock. If so, it asks again for 0.5 s. The simulator holds every region, as a hypervisor would.
 Each guest then made and deleted fifty files in the one folder, and only its sleeps counted towards the 0.5 s.
 
-**Fix.** The wait goes by the clock, and the pauses between questions double.
+**Fix.** A timer ends the wait, and the pauses between questions double, up to an eighth of it.
 
 | one run each | boots that ended in SYNCED, before; after | their median, s | breaches |
 |---|---|---|---|

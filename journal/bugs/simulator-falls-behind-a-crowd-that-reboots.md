@@ -15,6 +15,13 @@ Our first guess came from 240 guests on 4 cores, where that thread waited 6 s fo
 
 Faults then landed at most 0.25 s late, and the agents took 1,320%.
 
+**Again, in the full tests,** a fault came 1.1 s late. Samples of the thread's stack showed two more causes, which together took half of its time.
+It killed the roots of 120 guests one after another, and waited for each to get a core and die. Between faults it had normal priority, among 2,000 threads.
+Now all are killed before any is waited for, and beside a crowd the thread keeps its priority. With other work on the machine, faults came up to 2.8 s late before, and up to 0.64 s after.
+
+In the same run, test_scale.py took 3.8 s to launch its guests, and not the usual 0.7 s, so its first fault cut 27 boots short. No promise broke, and the same seed did not repeat it. Sixteen busy loops on its cores made it 1.8 s.
+Two possible causes are removed, though neither is proved: each launch made a log on the disk, and three other tests began beside it, on all the other cores.
+
 On time, the churn showed [a real herd](rebooted-guests-flood-the-daemon-with-questions.md), which a later fix had brought.
 
 **Test.** tests/sim/live/test_churn.py. It needs many cores to fail without the fix.

@@ -179,15 +179,19 @@ void Child::begin_to_kill_descendants() const {
   signal_all(descendants_of(pid_), SIGKILL);
 }
 
-void Child::kill() {
-  if (!started()) return;
+void Child::doom() {
+  if (!started() || !doomed_.empty()) return;
   while (!descendants_ended(pid_)) {
     begin_to_kill_descendants();
     std::this_thread::sleep_for(kRetryGap);
   }
-  const auto tree = process_tree(pid_);
+  doomed_ = process_tree(pid_);
   signal(SIGKILL);
-  for (const pid_t pid : tree) {
+}
+
+void Child::kill() {
+  doom();
+  for (const pid_t pid : doomed_) {
     while (::waitpid(pid, nullptr, 0) < 0 && errno == EINTR) {
     }
   }

@@ -48,6 +48,9 @@ class Child {
   void begin_to_stop() const;
   void begin_to_kill_descendants() const;
 
+  // All of kill() but the wait for its own death, so that many can die at once. kill() must follow.
+  void doom();
+
   // Returns once none of the threads of this process or its descendants can run.
   void stop();
 
@@ -67,6 +70,7 @@ class Child {
  private:
   pid_t pid_ = 0;
   std::vector<pid_t> stopped_;  // Kept from stop(), so that many guests can resume within a millisecond.
+  std::vector<pid_t> doomed_;   // It and its dead descendants, which this process has yet to reap.
 };
 
 // Turns the calling process into that program.

@@ -169,6 +169,7 @@ Nanos Conductor::strike_machines() {
   for (auto& guest : cast_.guests) guest.machine.begin_to_strike_applications();
   const Nanos struck = setting_.board.now();
   for (auto& guest : cast_.guests) guest.machine.strike_agent();
+  for (auto& guest : cast_.guests) guest.machine.doom_applications();
   for (auto& guest : cast_.guests) guest.machine.strike_applications();
   return struck;
 }

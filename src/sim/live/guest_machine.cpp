@@ -78,11 +78,11 @@ GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
              [this] { return start_agent(); }) {
   std::filesystem::create_directories(Workspace::disk(setting.workspace.guest(number)));
   make_reader_logs(setting, number);
+  // Booting guests would queue for the logs' folder and its disk, which VMs do not share.
+  static_cast<void>(platform::Descriptor::open(agent_launch(setting, number).log, O_CREAT, 0666));
   // The simulator grows as it records, until it is too slow to fork for each reboot of a crowd.
   const bool grouped = setting.scenario.has_scheduling_groups();
   if (!grouped && !is_ever_killed(setting.scenario, number)) return;
-  // Booting guests would queue for the lock of the logs' folder, which VMs do not share.
-  static_cast<void>(platform::Descriptor::open(agent_launch(setting, number).log, O_CREAT, 0666));
   group_.emplace(grouped ? setting.placement.guest_cores(number) : std::vector<int>{}, board_.understudies,
                  SchedulingGroup::Roles{[&] { become(agent_launch(setting, number)); },
                                         [&] { run_applications(setting, number); }});
@@ -120,6 +120,10 @@ void GuestMachine::begin_to_strike_applications() const {
   } else if (holds.paused > 0 && !paused_) {
     applications_.begin_to_stop();
   }
+}
+
+void GuestMachine::doom_applications() {
+  if (holds.off > 0) applications_.doom();
 }
 
 // The agent goes first: in the middle of a stall it has stopped the applications, and would resume them.

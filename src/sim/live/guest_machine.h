@@ -31,6 +31,7 @@ class GuestMachine {
   void begin_to_strike_agent();
   void begin_to_strike_applications() const;
   void strike_agent();
+  void doom_applications();
   void strike_applications();
   void end_pause(const Pause& pause);
   void restore_applications();

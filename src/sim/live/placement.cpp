@@ -150,7 +150,8 @@ std::vector<int> Placement::guest_cores(std::size_t guest) const {
 
 void Placement::keep_time(Duty duty) const {
   if (!spare_.empty()) return;
-  const bool on = duty == Duty::kActing || (duty == Duty::kWatching && scenario_.has_scheduling_groups());
+  const bool outnumbered = scenario_.has_scheduling_groups() || scenario_.has_a_crowd();
+  const bool on = duty == Duty::kActing || (duty == Duty::kWatching && outnumbered);
   const sched_param priority{.sched_priority = on ? 1 : 0};
   ::sched_setscheduler(0, (on ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK, &priority);
 }

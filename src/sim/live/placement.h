@@ -37,8 +37,8 @@ class Placement {
   // Whether the readers have to run on cores that a load fills.
   [[nodiscard]] bool watchers_crowded() const { return spare_.empty() && loaded_; }
 
-  // Where the simulator shares a full host's cores, it would be one group among hundreds, and its faults
-  // would be late. This puts the calling thread, but not its children, above them if that is allowed.
+  // Where the simulator shares its cores with a full host or a crowd, it is one among hundreds, and its
+  // faults would be late. This puts the calling thread, but not its children, above them if that is allowed.
   // So it is on any host while it deals a fault, since it would wait in turn with each guest that it
   // launches.
   enum class Duty : std::uint8_t { kNone, kWatching, kActing };

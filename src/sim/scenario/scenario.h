@@ -255,6 +255,8 @@ struct Scenario {
   [[nodiscard]] PerPath<bool> paths_in_use() const;
   // Whether the daemon and each guest are scheduling groups, as on a real host.
   [[nodiscard]] bool has_scheduling_groups() const;
+  // So many that the simulator's one thread could not start them, or watch them, at a normal pace.
+  [[nodiscard]] bool has_a_crowd() const { return guests.size() > 64; }
   [[nodiscard]] bool marks_region() const { return marker != Marker::kVmclock; }
   [[nodiscard]] bool has_vmclock() const { return marker != Marker::kRegion; }
 };

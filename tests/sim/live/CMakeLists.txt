@@ -3,7 +3,7 @@ cotime_pytest(simulator live)
 cotime_pytest(full_host live)
 # A cost starts a wide test early, before narrow ones have scattered over the cores.
 cotime_pytest(long_scenarios "live;long" PROCESSORS 8 COST 900)
-cotime_pytest(scale "live;long" PROCESSORS 17 COST 1000)
+cotime_pytest(scale "live;long" PROCESSORS 17 RUN_SERIAL ON)
 cotime_pytest(full_hosts_long "live;long" PROCESSORS 10 COST 950)
 cotime_pytest(crowds "live;long" PROCESSORS 10 RUN_SERIAL ON)
 cotime_pytest(churn "live;long" PROCESSORS 32 RUN_SERIAL ON)
