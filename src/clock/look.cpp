@@ -60,6 +60,7 @@ View view_of(const Shared& shared, const Markers& known) {
       view.dated_marker = load(status.dated_marker);  // First, since it is stored after its date.
       view.marked = date_in(status.marked);
       view.marked_before = date_in(status.marked_before);
+      view.settable = status.is_settable();
     }
     step(Step::kCounter, nullptr);
     view.counter = shared.counter.now();

@@ -66,6 +66,8 @@ Nanos bound_at(const ClockModel& model, RawTime now) {
 bool lacks_a_date(const Terms& terms, const View& view) {
   if (!is_marked(terms, view)) return view.markers.vmclock != terms.markers.vmclock;
   const Leg& leg = terms.leg_at(std::max(view.counter, terms.published_at));
+  const bool alarmed = view.markers.signal.alarms() != terms.markers.signal.alarms();
+  if (view.settable && (alarmed || view.host.time == HostTime{})) return true;
   return on(leg.timescale, view.marked) == kNoTime || view.dated_marker != view.markers.signal.marker();
 }
 

@@ -37,6 +37,7 @@ struct View {
   records::Dated marked_before;
   std::uint64_t dated_marker = 0;
   std::uint64_t marks = 0;  // How many markers have been completed.
+  bool settable = false;    // The reference is known to be one that can be set.
   bool steady = false;      // The reference cannot be set. Only the agent asks.
   Cover trail;              // The highest, if a marker lacks a date.
 };
@@ -87,7 +88,8 @@ struct Verdict {
   HostTime stand{};                           // Where the clock stands, if it is held now.
 };
 
-// True if a marker has come since the terms, and has no date on their timescale.
+// True if a marker has come since the terms, and has no date on their timescale. Nor will a date do if the
+// reference may have been set back before it, as after an alarm or while no daemon watches.
 [[nodiscard]] bool lacks_a_date(const Terms& terms, const View& view);
 
 // `ceiling` must have been loaded before the view's counter. A member then raises it to cover_for().

@@ -194,6 +194,12 @@ struct alignas(64) HostStatus {
     return clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME;
   }
 
+  // An unknown reference is neither.
+  [[nodiscard]] bool is_settable() const {
+    const std::int64_t clock = reference.load();
+    return clock == CLOCK_TAI || clock >= kPtpDevice;
+  }
+
   // For a daemon that admits the guest, or begins another timescale.
   void serve(std::uint64_t new_timescale, std::int64_t new_reference) {
     const std::uint64_t before = timescale.load();

@@ -18,10 +18,10 @@
 #include "regions/repair.h"
 #include "regions/replacement.h"
 #include "transport/device.h"
-#include "transport/marking.h"
 #include "vm/alias.h"
 #include "vm/alias_lock.h"
 #include "vm/launch_record.h"
+#include "vm/marking.h"
 #include "vm/namespace_description.h"
 #include "vm/own_arguments.h"
 #include "vm/qualification.h"
@@ -230,10 +230,9 @@ class Launcher {
 
   void mark_and_vouch(transport::GuestRegion& region, bool sound) const {
     await_daemon(region);
-    regions::inherit_reference(region.host_status, region.host_status, definition_.regions());
     {
       const regions::FolderLock turn(definition_.regions());
-      transport::raise_marker(region.host_status);
+      mark_region(region.host_status, definition_.regions());
     }
     region.launch.write({.pauses_are_marked = sound ? 1U : 0U,
                          .shared_oscillator = sound && has_pass(places_) ? 1U : 0U,

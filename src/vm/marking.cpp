@@ -1,9 +1,9 @@
 #include "vm/marking.h"
 
 #include "records/claim.h"
+#include "regions/ownership.h"
 #include "regions/regions.h"
 #include "regions/repair.h"
-#include "transport/marking.h"
 #include "vm/launch_record.h"
 
 namespace cotime::vm {
@@ -53,11 +53,17 @@ regions::Sought sought_guests(const std::filesystem::path& folder, const std::op
   return sought;
 }
 
+transport::Raised mark_region(records::HostStatus& host_status, const std::filesystem::path& folder) {
+  regions::inherit_reference(host_status, host_status, folder);
+  // Nobody would have seen it step back, so it may not have passed that time any more.
+  if (host_status.is_settable() && !regions::daemon_of(folder)) host_status.host_time_ns = 0;
+  return transport::raise_marker(host_status);
+}
+
 Marked mark_guests(const std::filesystem::path& folder, const std::optional<std::string>& name) {
   Marked marked;
   const auto raise = [&](const std::string& guest, transport::GuestRegion& region) -> std::string {
-    regions::inherit_reference(region.host_status, region.host_status, folder);
-    const transport::Raised raised = transport::raise_marker(region.host_status);
+    const transport::Raised raised = mark_region(region.host_status, folder);
     marked.marks[guest] = raised.marks;
     if (raised.dated || is_unused(region)) return "";
     return "the marker has no date, so a jump of the counter will show: " + why_undated(region.host_status);

@@ -3,12 +3,16 @@
 #pragma once
 
 #include "regions/notify.h"
+#include "transport/marking.h"
 
 namespace cotime::vm {
 
 // Those guests, with what the libvirt hook has recorded of them. `folder` has no link in its path.
 [[nodiscard]] regions::Sought sought_guests(const std::filesystem::path& folder,
                                             const std::optional<std::string>& name);
+
+// Raises the marker of a region that belongs in `folder`. Hold the FolderLock meanwhile.
+transport::Raised mark_region(records::HostStatus& host_status, const std::filesystem::path& folder);
 
 struct Marked {
   regions::Notified outcome;                   // A marker that gets no date is a failure.

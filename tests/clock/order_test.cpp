@@ -787,6 +787,19 @@ TEST_F(Order, NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate) {
   }
 }
 
+TEST_F(Order, NorAfterADateThatAStepOfTheReferenceHasSpoilt) {
+  if (!SocketPermit::has_no_filter()) GTEST_SKIP() << "a handle under a seccomp filter has no trail";
+  rig.host_status().reference = CLOCK_TAI;
+  rig.advance(100ms);
+  const cotime_reading observed = now(open_as_observer(rig));
+  ASSERT_EQ(observed.status, COTIME_SYNCED);
+  rig.freeze(-500ms);
+  rig.host_status().raise_alarm();
+  rig.publish_host_time();
+  rig.mark();
+  EXPECT_GE(now(clock).time_ns, observed.time_ns);
+}
+
 TEST_F(Order, NorIfTheCounterGoesBackUnderIt) {
   rig.advance(100ms);
   const cotime_reading observed = now(open_as_observer(rig));

@@ -4,11 +4,13 @@ import mmap
 import os
 import re
 import signal
+import subprocess
 import sys
 import time
 
 import pytest
 from known_bug import known_bug, the_bug
+from prerequisites import require_root
 from rig import PREFIX, WITH_BINDING, run, wait_for
 from test_source import host_clock, wait_for_metrics
 
@@ -35,11 +37,14 @@ class Host:
         best = "HOLDOVER" if reference.startswith("/") else "SYNCED"
         wait_for(lambda: plant.in_guest("press", "now").get("utc_status") == best, 30, "UTC")
 
+    def environment(self):
+        return os.environ | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so"),
+                             "OTHER_UTC": f"{self.offset} 0",
+                             "OTHER_UPSETS": str(self.plant.folder / "upsets")}
+
     def start(self):
-        clocks = {"LD_PRELOAD": str(PREFIX / "tests/other-host.so"), "OTHER_UTC": f"{self.offset} 0",
-                  "OTHER_UPSETS": str(self.plant.folder / "upsets")}
         self.plant.start_daemon(self.address, "--reference", self.reference,
-                                "--steering-limit-ppm", self.limit_ppm, env=os.environ | clocks,
+                                "--steering-limit-ppm", self.limit_ppm, env=self.environment(),
                                 stderr=self.log.open("a"))
 
     def metric(self, name):
@@ -63,6 +68,34 @@ def test_a_step_of_the_reference_in_an_outage_takes_the_bound_from_a_guest_with_
     assert (plant.in_guest("press", "now")["error_ns"] == UNBOUNDED) == (step_ns != 0)
     assert alarms == (step_ns != 0 and not notes_lost)
 
+
+def test_a_marker_after_a_step_that_no_daemon_saw_puts_no_member_below_an_observer(plant):
+    require_root()
+    host = Host(plant, "tai")
+    plant.folder.chmod(0o755)
+    with subprocess.Popen([sys.executable, "-c", OBSERVE], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          env=WITH_BINDING | {"COTIME_CLOCK": str(plant.clock("press"))}) as observer:
+        assert observer.stdout.readline() == b"open\n"
+        plant.kill(plant.agents["press"])
+        plant.kill(plant.daemon)
+        host.upsets[STEP] = -4000 * SECOND
+        os.write(observer.stdin.fileno(), b"\n")
+        observed = int(observer.stdout.readline())
+        run(PREFIX / "bin/cotime", "mark", "press", "--regions", plant.regions, env=host.environment())
+        assert plant.in_guest("press", "now")["time_ns"] >= observed
+
+
+# It gives the time if that is still SYNCED, and otherwise 0.
+OBSERVE = """
+import cotime, os, sys
+os.setuid(65534)
+clock = cotime.Clock()
+print("open", flush=True)
+input()
+now = clock.now()
+print(now.time_ns if now.status == cotime.Status.SYNCED else 0, flush=True)
+sys.stdin.read()
+"""
 
 TRANSLATE = """
 import cotime, sys
