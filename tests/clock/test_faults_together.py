@@ -76,7 +76,12 @@ class Guest:
         return LIBRARY.cotime_now(self.handle)
 
     def status(self):
-        return self.plant.in_guest(self.name, "status")
+        """An agent that is held up has no report to show, so this waits for one."""
+        def report():
+            status = self.plant.in_guest(self.name, "status")
+            return status if "rounds" in status else None
+
+        return wait_for(report, 20, "report")
 
     def mark(self):
         self.plant.on_host("mark", self.name)
