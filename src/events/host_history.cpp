@@ -300,7 +300,7 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
     stays.push_back(std::move(history.stays));
   }
   if (guest.empty() && question.names_a_period()) {
-    all.unknown_guests = with_unknown_guests(roll, stays, std::move(before_rolls), question.window());
+    all.unknown_guests = with_unknown_guests(roll, stays, before_rolls, question.window());
     // A period with no start begins with the roll.
     std::erase_if(all.unknown_guests, [&](const Period& gap) {
       return gap.since == Nanos::min() && gap.until < question.window().until;

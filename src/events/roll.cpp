@@ -20,8 +20,10 @@ Nanos unchanged_since(const std::filesystem::path& regions) {
 }
 
 Periods with_unknown_guests(const std::vector<Stretch>& roll, const std::vector<Periods>& stays,
-                            Periods before_rolls, const Period& window) {
-  Periods called = std::move(before_rolls);
+                            const Periods& before_rolls, const Period& window) {
+  // After going back to it, release 0.6.0 rewrites each guest's last stretch as its own, from its start.
+  const Periods since_rolls = roll.empty() ? Periods{} : Periods{{roll.front().period.since}};
+  Periods called = without(before_rolls, since_rolls);
   Periods short_of_one;
   for (const Stretch& call : roll) {
     const Period part = call.period.within(window);

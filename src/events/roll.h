@@ -21,8 +21,8 @@ namespace cotime::events {
 [[nodiscard]] Nanos unchanged_since(const std::filesystem::path& regions);
 
 // The parts of `window` in which the host may have had more guests than those whose `stays` are given. The
-// time `before_rolls` is that of a release which kept none.
+// time `before_rolls` is that of a release which kept none, and counts only until the roll begins.
 [[nodiscard]] Periods with_unknown_guests(const std::vector<Stretch>& roll, const std::vector<Periods>& stays,
-                                          Periods before_rolls, const Period& window);
+                                          const Periods& before_rolls, const Period& window);
 
 }  // namespace cotime::events

@@ -100,6 +100,14 @@ TEST_F(HostHistoryTest, AGuestsFirstLinesWereLostOnlyWhileTheRollHadIt) {
   }
 }
 
+TEST_F(HostHistoryTest, AStretchThatTheLastReleaseRewroteFillsNoGapInTheRoll) {
+  record("lathe", {0s, 300s});
+  extend_record(roll_file(logs.path()), {roll_call({50s, 100s}, 1), roll_call({150s, 300s}, 1)});
+  EXPECT_TRUE(is_clear({10s, 100s}));
+  EXPECT_FALSE(is_clear({110s, 120s}));
+  EXPECT_TRUE(is_clear({150s, 290s}));
+}
+
 TEST_F(HostHistoryTest, WithNoRollTheyMayBeOfAnyTime) {
   record("lathe", {0s, 300s});
   log({{1, true, 3}, "marker", 200s, 1s}, 201s);

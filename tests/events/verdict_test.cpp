@@ -59,7 +59,8 @@ TEST(Roll, EveryGuestThatItCountsMustBeInTheLogs) {
   const Periods steady{{0s, 50s}};
   const Period unseen{20s + 1ns, 30s - 1ns};
   EXPECT_THAT(with_unknown_guests(roll, {steady, {{12s, 20s}}}, {}, {0s, 40s}), ElementsAre(unseen));
-  EXPECT_THAT(with_unknown_guests(roll, {steady}, {unseen}, {0s, 40s}), ElementsAre(Period{10s, 20s}));
+  EXPECT_THAT(with_unknown_guests(roll, {steady}, {{-9s, 40s}}, {-9s, 40s}),
+              ElementsAre(Period{10s, unseen.until}));
   EXPECT_THAT(with_unknown_guests(roll, {steady}, {}, {1s, 9s}), IsEmpty());
 }
 
