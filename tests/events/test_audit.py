@@ -293,7 +293,8 @@ def test_a_jump_that_a_marker_hides_from_the_next_exchange_is_not_called_good(pl
     plant.kill(plant.daemon)
     counter.jump(20_000)
     wrong = time.time_ns()
-    wait_for(lambda: plant.in_guest("press", "status")["since_last_sample_ns"] > SECOND, 20, "outage")
+    # An agent that is held up is stale, and gives no such figure.
+    wait_for(lambda: plant.in_guest("press", "status").get("since_last_sample_ns", 0) > SECOND, 20, "outage")
     plant.on_host("mark", "press")
     plant.start_daemon()
     good_moment(*places)
