@@ -48,5 +48,11 @@ In a container, that is also so if the clock is on a new file system. Root's age
 **Still open** if the state folder is lost too, along with `daemon.lock` or under an agent without root. That is a first launch in every file, so the proof above holds.
 Root could search at every first launch, but a crowd's boot would then be unknown for minutes. `test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good`, in tests/events/test_old_handles.py, has six cases, and this one is expected to fail.
 
+## Two changes at once
+
+The tester of the operator's tools changed `clock` at the restart that upgrades from 0.6.0, and both audits said good beside an application on the last path. That release named a boot only together with the path.
+A process's region never outlasts a boot, so any such name in it now counts as this boot's, and the witnesses decide. A VM's region does outlast its boots, so there the new agent finds the same as after a reboot.
+If `name` changes along with `clock`, the agent has a new region and a new page, which is a first launch again. `test_nor_is_one_on_the_last_path_if_something_else_changes_too` has both cases for a process, and the second is expected to fail.
+
 **Tests.** `test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good` has five kinds of loss, each with a restart of the agent.
 The random faults no longer excuse the reading that follows, and have a second application that reads every 0.7 s.

@@ -17,5 +17,6 @@ Release 0.6.0 did not note which regions were VMs', so a process that left at th
 **Open** for a daemon without root, if the guest is a process whose agent stays down while an application runs on. Such a guest leaves the same files as one that was shut down in the outage.
 Doubting those was built, and made the host unknown for the rest of its boot after each such shutdown. The guest's own audit says unknown.
 It is also open for any guest whose region goes with `daemon.lock`, `timescale` and the host's state folder. The next daemon then finds what the first of a boot finds on a new host. If either copy of `timescale` is left, the audit says unknown.
+And it is open for a guest that stays in the last folder when `regions` changes, as the tester of the operator's tools found. Root's search ends the doubt, since it takes that folder for another daemon's.
 
-**Tests.** `test_a_host_is_not_good_while_a_vm_runs_without_a_region`, and those from `test_a_daemon_that_cannot_search_doubts_a_loss_until_root_has_marked_all` on. `test_no_host_is_good_while_an_application_outlives_its_region` is expected to fail, and so is the case with both copies of the timescale.
+**Tests.** `test_a_host_is_not_good_while_a_vm_runs_without_a_region`, and those from `test_a_daemon_that_cannot_search_doubts_a_loss_until_root_has_marked_all` on. `test_no_host_is_good_while_an_application_outlives_its_region` is expected to fail, and so are the test after it and the case with both copies of the timescale.

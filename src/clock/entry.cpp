@@ -198,7 +198,8 @@ Succession succeeded(const Remains& lost, std::uint64_t epoch, const std::option
   View view = new_region.value_or(lost.view);
   view.counter = lost.view.counter;
   if (const records::Signal signal = view.markers.signal; new_region && signal != records::Signal{}) {
-    const bool marked = signal.marker() != 0 && signal.marker() != lost.view.markers.signal.marker();
+    const bool marked = signal.marker() != 0 && signal.marker() != lost.view.markers.signal.marker() &&
+                        signal.marker() != old.markers.signal.marker();
     if (marked || verdict.disruption == Disruption::kNone)
       verdict.disruption = marked ? Disruption::kMarker : Disruption::kAlarm;
     verdict.stand = std::max(verdict.stand, judge(old, lost.ceiling, view).stand);

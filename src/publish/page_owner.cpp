@@ -144,6 +144,11 @@ bool was_cut(const Page& page, const struct stat& page_file, const struct stat& 
 
 std::uint64_t number_of(const Descriptor& file) { return file.get() < 0 ? 0 : file_number(facts_of(file)); }
 
+// A plain store, since the region may be uncached.
+void keep(std::atomic<std::uint64_t>& word, std::uint64_t value) {
+  if (word.load() != value) word.store(value, std::memory_order_release);
+}
+
 void check(int failure, const fs::path& path) {
   if (failure != 0) throw std::system_error(failure, std::generic_category(), "cannot map " + path.string());
 }
@@ -395,13 +400,13 @@ void PageOwner::name_covered_files() {
   if (!std::exchange(may_be_covered_, covered) && !covered) return;
   // In a lesser user's folder, root would no longer trust a file that has two names.
   if (HeldFolder{path_.parent_path()}.exposed()) return;
-  const auto keep = [&](const Descriptor& file, const std::string& name) {
+  const auto link = [&](const Descriptor& file, const std::string& name) {
     if (!covered) return ::unlink(name.c_str());
     return ::linkat(AT_FDCWD, platform::path_of(file).c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW);
   };
   const std::string second = path_.string() + kCoveredSuffix;
-  keep(lent_[kCeiling], second + kCeilingSuffix);
-  keep(page_, second);
+  link(lent_[kCeiling], second + kCeilingSuffix);
+  link(page_, second);
 }
 
 bool PageOwner::installed(const Files& files) const { return is_same_file(named_, files.notes.page_file); }
@@ -440,20 +445,22 @@ bool PageOwner::has(const Files& files) const {
 }
 
 void PageOwner::claim(const Files& files, bool is_set) {
-  // Plain stores, since the region may be uncached.
-  const auto keep = [](std::atomic<std::uint64_t>& word, std::uint64_t value) {
-    if (word.load() != value) word.store(value, std::memory_order_release);
-  };
   const transport::UnplugGuard guard;
   records::Claim& claim = files.claim();
   keep(claim.page, files.notes.header.claim);
   keep(claim.put_back, 0);
   if (took_over_) keep(claim.took_over, files.notes.header.region_file);
   if (!is_set) return;
+  name_boot(files);
+  boots_.keep(boot_);
+}
+
+void PageOwner::name_boot(const Files& files) const {
+  const transport::UnplugGuard guard;
+  records::Claim& claim = files.claim();
   keep(claim.container, container_);
   keep(claim.boot, boot_);
   keep(claim.bare_boot, bare_boot_);  // Last, or it would vouch for an earlier boot's name.
-  boots_.keep(boot_);
 }
 
 bool PageOwner::mend() {

@@ -87,6 +87,8 @@ class PageOwner {
 
   // Writes the page's claim into its region, unless it is there. A VM's region is new after each restore.
   void claim(const Files& files, bool is_set);
+  // The part of that which says that the clock is set in this boot. The timing thread may call it.
+  void name_boot(const Files& files) const;
 
   // Makes the folder, the lock and the socket again if they are gone. True if it had to.
   bool mend();

@@ -98,8 +98,11 @@ bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
   had_time_ = traced || recalled.value_or(true);
   presumes_a_time_ = !traced && !recalled.has_value();
   has_lost_its_notes_ = traced && recalled == false && next.claim().boot == 0;
-  if (!is_watched && old_pages_.survivors().are_possible(next, had_time_ && owner_.had_applications(next),
-                                                         recalled.value_or(false)))
+  // Release 0.6.0 named a boot only with its page's path. But no region of a process outlasts a boot.
+  const bool was_set = recalled.value_or(false) ||
+                       (!owner_.sources().in_vm && next.claim().boot != 0 && next.claim().bare_boot == 0);
+  if (!is_watched &&
+      old_pages_.survivors().are_possible(next, had_time_ && owner_.had_applications(next), was_set))
     old_pages_.watch({});
   return recalled.value_or(true);
 }
@@ -341,6 +344,8 @@ bool Publisher::publish(ClockModel model) {
   if (note_.epoch == 0 && model.ceiling != Status::kUnsynced)
     ended_.raise_below(Cover::of(time_at(model, model.slew.anchor), 0));
   heed_late_answer();
+  // The next agent must know of this time, even if this one dies as it gives it.
+  if (!had_time_ && note_.epoch == 0 && model.ceiling != Status::kUnsynced) owner_.name_boot(*files_);
   // Nobody can tell any more what the lost files' readers have seen in the timescale's own epoch.
   if (had_time_ && note_.epoch == 0) model.epoch = drawn_epoch(model.epoch, files_->notes.header.claim);
   const bool taken =

@@ -6,9 +6,11 @@ import time
 
 import pytest
 from known_bug import known_bug, the_bug
+from plant import Plant
 from rig import cotime, of_each_thread, responders_of, wait_for
 
 PUBLISHED_TIME_OFFSET = 136  # In a guest's region.
+SIGNAL_OFFSET, VOID = 128, 1 << 58
 SLEEPS = {"219", "230"}  # The system calls restart_syscall and clock_nanosleep.
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
@@ -170,3 +172,25 @@ def test_an_undated_marker_does_not_excuse_the_dropout_before_it(plant):
                               and event["began_utc_ns"] + event["length_ns"] > seen], 20, "its end")
     with the_bug():
         assert not ended[0]["planned"]
+
+
+@known_bug("region-that-is-put-back-is-found-wrong")
+def test_a_region_that_is_back_before_the_agent_looks_blames_no_reading(plant: Plant) -> None:
+    def is_void() -> bool:
+        return int.from_bytes(os.pread(file.fileno(), 8, SIGNAL_OFFSET), "little") & VOID != 0
+
+    plant.start_daemon()
+    plant.boot("press")
+    region, agent = plant.regions / "guest-press", plant.agents["press"]
+    agent.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.pid, os.WUNTRACED)
+    with region.open("rb") as file:
+        aside = region.rename(plant.regions / "aside")
+        wait_for(is_void, 20, "the daemon to see the loss")
+        aside.rename(region)
+        wait_for(lambda: not is_void(), 20, "service")
+    agent.send_signal(signal.SIGCONT)
+    causes = wait_for(lambda: {event["cause"] for event in logged(plant)} & {"lost_page", "reference_broke"},
+                      20, "line")
+    with the_bug():
+        assert causes == {"lost_page"}

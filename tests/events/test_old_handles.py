@@ -19,6 +19,7 @@ from rig import PREFIX, WITH_BINDING, agent_command, cotime, daemon_command, wai
 from test_audit import SECOND, audit, good_moment, places_of
 
 NOBODY = 65534
+SPARE_IN_0_6_0 = 96, 112  # The claim's `container` and `bare_boot`, in a region.
 APPLICATION = """
 import cotime, os, sys, time
 if sys.argv[2:]:
@@ -99,6 +100,27 @@ def test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good(plant, th
     stand_in.unlink()
     plant.boot("press")
     good_moment(host)
+
+
+@pytest.mark.parametrize("change", [
+    "the release", pytest.param("the name", marks=known_bug("audit-misses-a-late-follower"))])
+def test_nor_is_one_on_the_last_path_if_something_else_changes_too(plant: Plant, change: str) -> None:
+    plant.start_daemon()
+    plant.boot("press")
+    wait_for((plant.folder / "press/last-page").exists, 20, "note of the boot")
+    read = idle_application(plant)
+    plant.kill(plant.agents["press"])
+    with (plant.regions / "guest-press").open("r+b") as region:
+        for place in SPARE_IN_0_6_0 if change == "the release" else ():
+            os.pwrite(region.fileno(), bytes(8), place)
+    plant.on_host("mark", "press")
+    name = "lathe" if change == "the name" else "press"
+    plant.clock = lambda _: plant.folder / "elsewhere/clock"
+    plant.boot(name, state=plant.folder / "press")
+    cause = wait_until_judged((name, "--regions", plant.regions))
+    assert not read()[1]
+    with the_bug():
+        assert cause == ["old_page"]
 
 
 @pytest.mark.parametrize("name", ["press.clock", "press.clock.ceiling"])

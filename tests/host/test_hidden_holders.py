@@ -243,6 +243,20 @@ def test_no_host_is_good_while_an_application_outlives_its_region(plant: Plant, 
             assert verdict != "good"
 
 
+@known_bug("host-is-good-beside-a-vm-with-no-region")
+def test_nor_while_a_guest_is_left_in_the_last_folder_of_regions(plant: Plant, press: Device) -> None:
+    wait_for((plant.folder / "host/timescale").exists, 20, "timescale on the disk")
+    plant.kill(plant.daemon)
+    plant.regions /= "other"
+    plant.start_daemon()
+    plant.boot("steady")
+    deadline = time.monotonic() + 60  # Root's search must end first.
+    while time.monotonic() < deadline:
+        verdict = hosts_verdict(plant)
+        with the_bug():
+            assert verdict != "good"
+
+
 def test_a_restarted_container_with_shared_memory_of_its_own_has_lost_nothing(plant):
     require_root()
     life = (f'mount -t tmpfs none {plant.regions}; "$@" & '

@@ -172,6 +172,34 @@ TEST_F(Identity, ABlankInTheClaimIsNoNameOfThisBoot) {
   EXPECT_EQ(rig.writer->former_boot(), rig.writer->boot());
 }
 
+TEST(FirstTime, IsKnownToTheNextAgentHoweverSoonThisOneDies) {
+  Rig rig;
+  const Handle idle = rig.open();
+  const Line line{rig.next_switch(), HostTime{5000s}, ppm(0)};
+  ASSERT_TRUE(rig.writer->publish({line, line, {100ns}, Status::kSynced, Rig::kEpoch}));
+  rig.writer.reset();
+  for (const char* const suffix : {"", kCeilingSuffix}) fs::remove(beside(rig.page, suffix));
+  rig.sources.follows_an_agent = true;
+  rig.start_agent();
+  EXPECT_TRUE(rig.writer->has_stragglers());
+}
+
+TEST_F(Identity, AnOldMarkerInACopyOfTheRegionIsNoNewOne) {
+  for (const bool marked_again : {false, true}) {
+    rig.mark();
+    ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+    rig.resync();
+    rig.writer.reset();
+    const platform::Mapping copy = replaced(rig.sources.region);
+    if (marked_again) transport::raise_marker(copy.as<records::HostStatus>(records::kHostStatusOffset));
+    rig.start_agent();
+    EXPECT_EQ(rig.writer->check() == Disruption::kMarker, marked_again);
+    rig.replace_region();
+    rig.mend();
+    rig.resync();
+  }
+}
+
 TEST_F(Identity, AChangeOfTheCounterLosesNoNote) {
   rig.sources.counter.clear();
   rig.start_agent();
