@@ -59,6 +59,7 @@ void RegionFolder::own() {
   };
   enter(port_table_.ring);
   for (const Member& member : port_table_.members) enter(member.mapping);
+  holders_.enter_losses(*allow_list_);
   watched_ = false;
 }
 

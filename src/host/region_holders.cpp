@@ -79,6 +79,10 @@ void RegionHolders::lose(const Member& member, regions::AllowList& record) {
   if (files_.contains(member.serial)) lost_.push_back({member, had_notice});
 }
 
+void RegionHolders::enter_losses(regions::AllowList& record) const {
+  for (const Lost& lost : lost_) record.note_loss(*lost.member.mapping, lost.had_notice);
+}
+
 void RegionHolders::follow(regions::AllowList& record) {
   std::vector<Member> freed;
   for (auto lost = lost_.begin(); lost != lost_.end();) {

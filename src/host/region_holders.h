@@ -31,6 +31,8 @@ class RegionHolders {
 
   // For a region that has left the folder. The record lists it as lost until follow() finds it free.
   void lose(const Member& member, regions::AllowList& record);
+  // For a record that has been made anew.
+  void enter_losses(regions::AllowList& record) const;
   void follow(regions::AllowList& record);
 
   // The guests whose regions were deleted with no notice, and are still held.

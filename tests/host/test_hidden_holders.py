@@ -193,6 +193,21 @@ def test_no_host_is_good_after_a_loss_that_its_record_cannot_rule_out(plant: Pla
     wait_for(lambda: hosts_verdict(plant) == "good", 60, "end of the doubt")
 
 
+def test_a_record_that_is_made_anew_lists_a_region_that_is_still_held(plant: Plant, press: Device) -> None:
+    lock = plant.regions / "daemon.lock"
+    wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    press.path.unlink()
+    wait_for((plant.regions / "without-region").exists, 20, "the daemon to see the loss")
+    lock.unlink()
+    wait_for(lambda: lock.exists() and lock.stat().st_size > BARE_RECORD, 20, "new record")
+    plant.kill(plant.daemon)
+    start_daemon_that_cannot_search(plant)
+    plant.boot("steady")
+    deadline = time.monotonic() + 8  # The daemon takes some seconds to find a guest gone.
+    while time.monotonic() < deadline:
+        assert hosts_verdict(plant) != "good"
+
+
 def test_a_guest_that_left_at_the_upgrade_is_no_lost_vm(plant: Plant, press: Device) -> None:
     wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
     (lock := plant.regions / "daemon.lock").unlink()
