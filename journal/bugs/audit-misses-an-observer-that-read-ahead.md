@@ -17,7 +17,8 @@ The agent is SYNCED, and `cotime audit` calls that hour good. Each of the handle
 | the observer exits | still unknown, though no handle is ahead. That lasts for the length of the leap |
 
 So it fails for any user who has two programs, and one short-lived observer in a leap of years would take the audit away for the rest of the boot. Any user could also do that on purpose.
-A second word that never falls would mend the two middle rows, but not the last. Left to try: a count of the handles that stand, which ends with their processes.
+A second word that never falls would mend the two middle rows, but not the last. One store by any user would do it, so the patch is not safe to keep.
+Left to try: a count of the handles that stand, which ends with their processes. Or a handle that stands says so in its trail at each reading. The record would then have to wait for the main thread, since a trail can stall whoever reads it.
 
 **With no trail, no fix is possible.** Take two histories with the same two jumps, in one of which the observer reads between them. It can write none of the clock's files, so the agent sees the same in both.
 

@@ -6,7 +6,15 @@
 
 **What was done.** A writer that sees a step now records it at once, where it could have waited 5 s and died.
 
-**Why it stays.** The kernel keeps only the sum of its steps. So the next agent finds the same after any such pair as after none, and the clock may have shown any date at all.
-It must trust the earlier record, or doubt all of it at every restart.
+**Tried.** The kernel's clocks show only the sum of their steps. But a timerfd with `TFD_TIMER_CANCEL_ON_SET` remembers that the clock was set, for as long as anybody holds it.
+With [a patch](../../experiments/unseen_steps/timer.patch), an agent that inherits a cancelled timer doubts its whole record, since the clock may have shown any date. A small program held the timer in systemd's place. Each case was run once, in an emulated VM, and asked about a good moment before the agent's stop.
+
+| steps while no agent ran | with no agent | under the next |
+|---|---|---|
+| none | good | good |
+| 6 s back, and 6 s ahead | good | unknown, which is right |
+| one, of 1 ms | good | unknown |
+
+**Why it stays.** The timer says neither how often nor how far the clock was set. So one harmless step during a restart takes away all of the guest's good history, for ever. And the answer is still wrong until the next agent starts, since the command cannot reach the timer.
 
 **Test.** tests/events/test_unseen_steps.py is expected to fail.
