@@ -265,8 +265,9 @@ def test_nor_while_a_guest_is_left_in_the_last_folder_of_regions(plant: Plant, p
     plant.regions /= "other"
     plant.start_daemon()
     plant.boot("steady")
-    deadline = time.monotonic() + 60  # Root's search must end first.
-    while time.monotonic() < deadline:
+    for _ in range(20):  # A search that has seen every process ends the doubt.
+        subprocess.run([PREFIX / "bin/cotime", "mark", "--all", "--regions", plant.regions], check=False)
+        time.sleep(1)
         verdict = hosts_verdict(plant)
         with the_bug():
             assert verdict != "good"
