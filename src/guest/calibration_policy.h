@@ -54,14 +54,15 @@ class HostSteering {
       next_ = present;
       renewed_ = now;
     }
+    const double latest = share_ + host.steering_lag_ppm * 1e-6;
     for (Range* const range : {&lately_, &next_})
-      *range = {std::min(range->low, share_), std::max(range->high, share_)};
+      *range = {std::min({range->low, share_, latest}), std::max({range->high, share_, latest})};
   }
 
   [[nodiscard]] bool is_measured() const { return doubt_ppb_ <= kProvedPpb; }
 
-  // The guest's estimate follows a change of steering later than the host's does. So a stored frequency stays
-  // while recent changes can explain the difference.
+  // The guest's estimate follows a change of steering at another pace than the host's. So a stored frequency
+  // stays while recent changes can explain the difference.
   [[nodiscard]] Calibration taken_out_of(Calibration learned,
                                          const std::optional<Calibration>& stored) const {
     learned.frequency_ppb += (1e9 + learned.frequency_ppb) * share_;

@@ -6,7 +6,7 @@
 namespace cotime::host {
 
 std::shared_ptr<DaemonNotes> open_notes(const std::filesystem::path& folder, std::uint64_t boot, bool stale) {
-  constexpr std::uint64_t kLayout = 1;  // Raise it with any change that keeps the size.
+  constexpr std::uint64_t kLayout = 2;  // Raise it with any change that keeps the size.
   const std::uint64_t key = boot + (kLayout << 32) + sizeof(DaemonNotes);
   const std::filesystem::path path = folder / "daemon.notes";
   for (const bool afresh : {stale, true}) {

@@ -117,6 +117,7 @@ void Lookout::measure_steering(records::HostInfo& info) {
   info.steering_limit_ppm = rate_.limit_ppm(declared_ppm_);
   info.steering_ppm = rate_.present().ppm;
   info.steering_doubt_ppm = rate_.present().doubt_ppm;
+  info.steering_lag_ppm = rate_.lag_ppm();
 }
 
 void Lookout::welcome(std::span<const Member> newcomers) {

@@ -31,6 +31,9 @@ ReferenceRate::Measured rate_between(const ReferenceRate::Sighting& from, const 
 void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool troubled, double lasting_ppm) {
   const Nanos now = sighting.after;
   present_ = rate_between(base_, sighting);
+  const Measured latest = rate_between(std::exchange(last_, sighting), sighting);
+  lag_ppm_ =
+      std::clamp(present_.ppm, latest.ppm - latest.doubt_ppm, latest.ppm + latest.doubt_ppm) - present_.ppm;
   const double apart = std::abs(present_.ppm - usual_.ppm);
   const double doubt = present_.doubt_ppm + usual_.doubt_ppm;
   const bool departs = apart - doubt > 2 * declared_ppm;

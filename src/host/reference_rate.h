@@ -30,13 +30,15 @@ class ReferenceRate {
 
   ReferenceRate() = default;
   explicit ReferenceRate(const Sighting& first)
-      : base_(first), next_base_(first), usual_since_(first.after), left_(first.after) {}
+      : base_(first), next_base_(first), last_(first), usual_since_(first.after), left_(first.after) {}
 
   // While the reference is `troubled`, each rate is measured from the sighting before. `lasting_ppm` is
   // the rate that the time daemon lately meant to keep, or NaN. It can only widen the limit.
   void note(const Sighting& sighting, double declared_ppm, bool troubled, double lasting_ppm);
 
   [[nodiscard]] const Measured& present() const { return present_; }
+  // The least by which the rate between the last two sightings differs from that.
+  [[nodiscard]] double lag_ppm() const { return lag_ppm_; }
 
   // It changes only in a trouble, and when the present rate turns out to be a slew or to last.
   [[nodiscard]] double limit_ppm(double declared_ppm) const {
@@ -46,7 +48,9 @@ class ReferenceRate {
  private:
   Sighting base_;
   Sighting next_base_;
+  Sighting last_;
   Measured present_;
+  double lag_ppm_ = 0;
   Measured usual_;
   double departure_ppm_ = 0;  // From the usual rate. 0 if the limit explains it.
   double slew_ppm_ = 0;       // Likewise, from the lasting rate.

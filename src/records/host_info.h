@@ -2,7 +2,6 @@
 // spare word, and 0 must mean what held before it.
 #pragma once
 
-#include <array>
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
@@ -41,7 +40,8 @@ struct HostInfo {
   double steering_ppm = 0;             // By how much the reference is faster than the host's unsteered clock,
   double steering_doubt_ppm = 0;       // give or take this.
   std::uint64_t demand = 0;  // So many guests at the default rate would ask as often as all do. 0 means all.
-  std::array<std::uint64_t, 2> spare{};
+  double steering_lag_ppm = 0;  // What `steering_ppm`, a mean over seconds, has yet to show of a change.
+  std::uint64_t spare = 0;
   std::uint64_t shortfalls = 0;  // The daemon's shortfall_bits().
 
   [[nodiscard]] double most_steered_ppm() const {

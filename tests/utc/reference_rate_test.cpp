@@ -155,5 +155,15 @@ TEST_F(SteeredRate, NorDoesAStepOrASlowDrift) {
   EXPECT_EQ(limit(), kDeclaredPpm);
 }
 
+TEST_F(SteeredRate, TheLagTellsAtOnceOfAChangeThatTheMeanHardlyShows) {
+  run(0, 10s);
+  EXPECT_EQ(rate_.lag_ppm(), 0);
+  run(15, 50ms);
+  EXPECT_LT(rate_.present().ppm, 1);
+  EXPECT_NEAR(rate_.present().ppm + rate_.lag_ppm(), 14, 1);
+  run(15, 10s);
+  EXPECT_EQ(rate_.lag_ppm(), 0);
+}
+
 }  // namespace
 }  // namespace cotime::host

@@ -30,12 +30,15 @@ def test_a_slew_is_neither_saved_as_the_guests_frequency_nor_blamed_on_its_count
     assert "envelope_max_ppm" not in plant.in_guest("press", "status")["widened"]
 
 
-def test_nor_is_one_within_the_limit_saved_while_the_guests_estimate_lags(plant, monkeypatch):
+@pytest.mark.parametrize("leads", [False, True])
+def test_nor_is_one_within_the_limit_saved_while_the_guests_estimate_lags_or_leads(plant, monkeypatch, leads):
     monkeypatch.setenv("OTHER_HASTE", "15 3600")
     host = Host(plant, "tai", limit_ppm=20)
     time.sleep(3)
     before = plant.in_guest("press", "calibration", "save")["frequency_ppb"]
     host.upsets[HASTE_FROM] = raw_ns()
+    if leads:  # The guest then measures afresh, and has the new rate before the daemon's mean has.
+        plant.on_host("mark", "press")
     for _ in range(4):
         time.sleep(1)
         assert abs(plant.in_guest("press", "calibration", "save")["frequency_ppb"] - before) < 2000
