@@ -190,12 +190,17 @@ SourceState SyncWatch::judge(const PtpReport& report, Nanos now) {
   // One that came while nobody asked may be of any age.
   const bool unwatched = now - std::exchange(asked_, now) > records::kWordLasts;
   if (last_sync_ != report.last_sync) {
+    gap_is_whole_ = gap_ != Nanos{} && !unwatched;
     gap_ = last_sync_ && !unwatched ? std::min(now - seen_, kLongestGap) : Nanos{};
     last_sync_ = report.last_sync;
     seen_ = now;
   }
-  if (report.last_sync == 0 || now - seen_ > std::max(kMissedSyncs * report.sync_interval, 2 * gap_))
-    return SourceState::kLost;
+  if (report.last_sync == 0) return SourceState::kLost;
+  if (now - seen_ > std::max(kMissedSyncs * report.sync_interval, 2 * gap_)) {
+    // The interval is the port's own setting. A master that goes on announcing itself may just be slower.
+    const bool may_be_slow = !gap_is_whole_ && report.source.id != 0 && now - seen_ <= kLongestGap;
+    return may_be_slow ? SourceState::kUnknown : SourceState::kLost;
+  }
   return gap_ == Nanos{} ? SourceState::kUnknown : SourceState::kFollowing;
 }
 

@@ -57,14 +57,15 @@ enum class ChronySources { kAny, kReferenceClocks };
 // A port can stay in its state with no master on the wire, so only samples that go on coming show one.
 class SyncWatch {
  public:
-  // kFollowing, kLost, or kUnknown while it has seen just one sample, of whose age it knows nothing.
+  // kFollowing, kLost, or kUnknown while it has seen too few samples to tell.
   [[nodiscard]] records::SourceState judge(const PtpReport& report, Nanos now);
 
  private:
   std::optional<std::int64_t> last_sync_;
   Nanos asked_{};
-  Nanos seen_{};  // When that was new.
-  Nanos gap_{};   // Before it, if an earlier one was seen.
+  Nanos seen_{};               // When that was new.
+  Nanos gap_{};                // Before it, if an earlier one was seen.
+  bool gap_is_whole_ = false;  // That one was seen to come, too.
 };
 
 }  // namespace cotime::host

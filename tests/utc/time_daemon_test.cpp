@@ -99,6 +99,29 @@ TEST(SyncWatch, ASampleThatCameWhileNobodyAskedShowsNoMaster) {
   EXPECT_EQ(judge(3, 37s), kLost);
 }
 
+// How long a new watch says `lost`. The master announces itself, and sends a Sync every `gap` until `end`.
+Nanos lost_for(Nanos start, Nanos gap, Nanos end) {
+  host::SyncWatch watch;
+  Nanos lost{};
+  for (Nanos now = start; now < 60s; now += 500ms) {
+    const host::PtpReport report{
+        .source = {.id = 6}, .last_sync = 1 + std::min(now, end) / gap, .sync_interval = 1s};
+    if (watch.judge(report, now) == records::SourceState::kLost) lost += 500ms;
+  }
+  return lost;
+}
+
+TEST(SyncWatch, ASlowMasterIsNotLostWhereverTheWatchBegins) {
+  for (const Nanos gap : {8s, 16s}) {
+    for (Nanos start{}; start < gap; start += 500ms) EXPECT_EQ(lost_for(start, gap, 60s), 0s);
+  }
+}
+
+TEST(SyncWatch, OneThatSendsNoMoreTimeIs) {
+  EXPECT_EQ(lost_for(0s, 1s, 2s), 60s - 8500ms);
+  EXPECT_EQ(lost_for(0s, 1s, 0s), 60s - 17500ms);
+}
+
 TEST(Standing, GrowsWithItsAgeAndRunsOutOnceNoDaemonLooks) {
   const records::Translation last{.standing = {1, 27us, 3us}};
   EXPECT_EQ(clock::standing_at(last, HostTime{2s}).max_error_ns, 1'027'000);
