@@ -105,7 +105,7 @@ The simulator reads the reference just before and just after each reading. The t
 | `holdover_honest` | the truth is outside a HOLDOVER reading's bound, or a guest that nobody vouches for gives any bound |
 | `no_overshoot` | an error of over 10 µs is corrected and then crosses zero by more than 250 ns, up to 100 ms after it first comes within 1 µs. See [overshoot](#overshoot) |
 | `recovery_3s` | a guest stays outside SYNCED for over 3 s in which it could have entered. See [recovery](#recovery) |
-| `no_herd` | in any 100 ms a guest starts more than 4 times the rounds of 128 Hz, or of its own rate if that is higher, plus 8; or, from 100 ms after a fault that 4 or more guests share, rounds are over twice as crowded as before it and as random phases would be, their bunches have doubled in size, and 4 or more guests have left their earlier phases. The last two must also hold for the times at which the rounds were *due*, since the machine decides how much later an agent wakes. A guest that hurried, with no phase for half of its rounds, is in its place on any of four, and a shift that guests share is no move. So this rule needs over 4 guests, and about 18 if they hurried. Each side of the fault is read for a second, or until it has 256 rounds. Where another fault or the run's end leaves fewer, or where the mean bunch in such a longer span has under 4 and may be chance, the spread is *not judged*, and counted. Crowding looks at 500 µs, which has room for 32 places. So it is also a herd if bunches of rounds that are due within 8 µs have doubled, and the mean one has 4 or more |
+| `no_herd` | in any 100 ms a guest starts more than 4 times the rounds of 128 Hz, or of its own rate if that is higher, plus 8; or, from 100 ms after a fault that 4 or more guests share, rounds are over twice as crowded as before it and as random phases would be, their bunches have doubled in size, and 4 or more guests have left their earlier phases. The last two must also hold for the times at which the rounds were *due*, since the machine decides how much later an agent wakes. A guest that hurried, with no phase for half of its rounds, has moved unless most of its later rounds are due 12 µs or more from any other, as in the timetable. A shift that guests share is no move, so this rule needs over 4 guests. Each side of the fault is read for a second, or until it has 256 rounds. Where another fault or the run's end leaves fewer, or where the mean bunch in such a longer span has under 4 and may be chance, the spread is *not judged*, and counted. Crowding looks at 500 µs, which has room for 32 places. So it is also a herd if bunches of rounds that are due within 8 µs have doubled, and the mean one has 4 or more |
 | `calibration_durable` | a save, a look or an agent's start finds an older version than was acknowledged, or the same version with other values, though a copy was unharmed; or a record is another guest's, or over 10 ppm from any frequency that the guest's counter has had |
 | `firing_honest` | a tick is given early, by the clock or in truth; twice; out of order; while another thread holds one; with the wrong one of ON_TIME and LATE for a tolerance of 50 µs; or with either while the clock is truly over 50 µs off |
 | `translation_honest` | the truth is outside the bound of a [UTC or TAI](../docs/reference/utc.md) reading |

@@ -29,7 +29,8 @@ Those times are exact to a few microseconds, so the judge now also sees guests t
 **Guests that hurry.** With both `--random-paths` and `--random-faults`, 4 of 100 virtual hosts were still accused. A dump of one showed every guest in a place of its own, 16 µs from its neighbours, on both sides of the fault.
 Before it they had hurried, on any of four phases of the period, and the judge took the commonest for their place. After it they kept to one, and so seemed to have moved and gathered.
 
-Taking the place from earlier, unhurried rounds cured none of the four. Leaving out a guest that hurried cured all, but a second reader showed that it hid a real herd. So such a guest, and only such, is now in its place on any of the four phases.
+Taking the place from earlier, unhurried rounds cured none of the four. Leaving out a guest that hurried cured all, but a second reader showed that it hid a real herd. To allow such a guest any of the four phases hid herds too, since those cover three quarters of the period.
+A second dump showed that these guests had no phase on either side. Each unanswered round moves the next, and after the fault they all moved in step, 16 µs apart. So a guest that hurried, and had no place, has now moved unless its later rounds keep 12 µs from all others.
 In the one host that this left, all guests had shifted by 720 µs at a power loss, and were as far apart as before. A shift that guests share is now no move.
 
-**Tests.** `Herd.NorAreGuestsThatTheMachineNoLongerWakesLate` and `Herd.GuestsThatCloseUpFromAdjacentPlacesAreOne`, in tests/sim/judge/conduct_test.cpp, the defect `falls_into_step` in tests/sim/planted, and `test_guests_that_stop_hurrying_together_are_no_herd`.
+**Tests.** `Herd.NorAreGuestsThatTheMachineNoLongerWakesLate`, `Herd.GuestsThatHurriedMayGatherNoCloserThanTheirPlacesLie` and `Herd.GuestsThatCloseUpFromAdjacentPlacesAreOne`, in tests/sim/judge/conduct_test.cpp, the defect `falls_into_step` in tests/sim/planted, and `test_guests_that_stop_hurrying_together_are_no_herd`.

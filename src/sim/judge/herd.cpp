@@ -30,12 +30,17 @@ std::span<const Nanos> times_in(const std::vector<Nanos>& times, const Span& spa
   return {std::ranges::lower_bound(times, span.at), std::ranges::lower_bound(times, span.until)};
 }
 
-// How many rounds come on the heels of each round, on average.
-double followers(const Evidence& evidence, Times which, const Span& span, Nanos heels = kHeels) {
+std::vector<Nanos> times_of_all(const Evidence& evidence, Times which, const Span& span) {
   std::vector<Nanos> times;
   for (const GuestEvidence& guest : evidence.guests)
     std::ranges::copy(times_in(guest.*which, span), std::back_inserter(times));
   std::ranges::sort(times);
+  return times;
+}
+
+// How many rounds come on the heels of each round, on average.
+double followers(const Evidence& evidence, Times which, const Span& span, Nanos heels = kHeels) {
+  const std::vector<Nanos> times = times_of_all(evidence, which, span);
   double sum = 0;
   for (auto time = times.begin(); time != times.end(); ++time)
     sum += static_cast<double>(std::lower_bound(time, times.end(), *time + heels) - time - 1);
@@ -92,10 +97,18 @@ struct Move {
   }
 };
 
+// Whether most of a guest's rounds lie no closer to another than the timetable would put them.
+bool keeps_its_distance(std::span<const Nanos> own, const std::vector<Nanos>& all) {
+  constexpr Nanos kRoom = 3 * rounds::kPlace / 4;
+  const auto is_alone = [&](Nanos due) { return times_in(all, {due - kRoom, due + kRoom}).size() == 1; };
+  return 2 * std::ranges::count_if(own, is_alone) > std::ssize(own);
+}
+
 // How many guests have half or more of their rounds over `reach` from the place that they had before. A shift
 // that they share brings none closer, so it does not count.
 std::size_t guests_that_moved(const Scenario& scenario, const Evidence& evidence, Times which,
                               const Span& before, const Span& after, Nanos reach) {
+  const std::vector<Nanos> all_later = times_of_all(evidence, which, after);
   std::vector<Move> moves;
   for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest) {
     const auto earlier = times_in(evidence.guests[guest].*which, before);
@@ -106,11 +119,11 @@ std::size_t guests_that_moved(const Scenario& scenario, const Evidence& evidence
     if (earlier.empty() || move.later.empty()) continue;
     // Rounds that were held up start anywhere, so the commonest phase is the guest's place.
     move.place = std::ranges::max(earlier, {}, [&](Nanos start) { return move.in_phase(earlier, start); });
-    // A guest that hurries chooses among four phases.
+    // A guest that hurried from phase to phase showed no place, so it must have one to itself now.
     const auto close = [&](Nanos first, Nanos next) { return next - first < move.period - reach; };
     const bool hurried = which == kDue && std::ranges::adjacent_find(earlier, close) != earlier.end();
-    if (hurried && 2 * move.in_phase(earlier, move.place) <= std::ssize(earlier)) move.period /= 4;
-    moves.push_back(move);
+    const bool had_no_place = hurried && 2 * move.in_phase(earlier, move.place) <= std::ssize(earlier);
+    if (!had_no_place || !keeps_its_distance(move.later, all_later)) moves.push_back(move);
   }
   const auto moved_but_for = [&](Nanos shift) {
     return std::ranges::count_if(moves, [&](const Move& move) {

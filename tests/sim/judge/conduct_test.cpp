@@ -57,6 +57,21 @@ TEST(Herd, GuestsThatHurriedAndThenGatherAreOne) {
   }
 }
 
+TEST(Herd, GuestsThatHurriedMayGatherNoCloserThanTheirPlacesLie) {
+  const auto after_hurrying = [](Nanos apart) {
+    Trial trial(outage(5, 7), 24);
+    const Nanos p = sync::kDefaultPeriod;
+    for (int guest = 0; guest < 24; ++guest) {
+      Nanos at = guest % 3 * p / 4;
+      for (; at < 7s; at += 3 * p / 4) add_round(trial, guest, at + guest * 32us);
+      for (at = (at / p + 2) * p; at < 20s; at += p) add_round(trial, guest, at + guest * apart);
+    }
+    return trial.broken();
+  };
+  EXPECT_THAT(after_hurrying(16us), IsEmpty());
+  EXPECT_THAT(after_hurrying(10us), ElementsAre(Promise::kHerd));
+}
+
 TEST(Herd, GuestsThatSlowDownInTheirPlacesAreNoneButThoseThatLeaveThemAre) {
   const auto after_slowing_down = [](Nanos apart_before, Nanos apart_after) {
     Trial trial(outage(5, 7), 24);
