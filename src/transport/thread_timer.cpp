@@ -10,6 +10,15 @@
 
 namespace cotime::transport {
 
+bool create_thread_timer(int signal, timer_t& timer, void* value) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_signo = signal;
+  event.sigev_value.sival_ptr = value;
+  event._sigev_un._tid = ::gettid();
+  return ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0;
+}
+
 ThreadTimer::~ThreadTimer() {
   if (thread_ == ::gettid()) static_cast<void>(::timer_delete(timer_));
 }
@@ -35,11 +44,7 @@ bool ThreadTimer::create() {
   action.sa_flags = SA_RESTART;
   action.sa_handler = handler_;
   ::sigaction(signal_, &action, nullptr);
-  sigevent event{};
-  event.sigev_notify = SIGEV_THREAD_ID;
-  event.sigev_signo = signal_;
-  event._sigev_un._tid = ::gettid();
-  thread_ = ::timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0 ? event._sigev_un._tid : 0;
+  thread_ = create_thread_timer(signal_, timer_) ? ::gettid() : 0;
   return thread_ != 0;
 }
 

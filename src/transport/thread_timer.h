@@ -9,6 +9,9 @@
 
 namespace cotime::transport {
 
+// Makes a timer for the calling thread, whose signal carries `value`. False, with errno, if it cannot.
+[[nodiscard]] bool create_thread_timer(int signal, timer_t& timer, void* value = nullptr);
+
 // A thread keeps its timer, since one that is deleted while it runs costs several times as much.
 class ThreadTimer {
  public:

@@ -1,12 +1,11 @@
 #include "sim/live/vcpu.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cerrno>
 
 #include "base/errors.h"
 #include "platform/scheduling.h"
+#include "transport/thread_timer.h"
 
 namespace cotime::sim {
 
@@ -22,12 +21,7 @@ Vcpu::Vcpu(const Setting& setting, std::size_t guest, std::size_t number) : boar
   action.sa_sigaction = on_timer;
   action.sa_flags = SA_SIGINFO;
   ::sigaction(SIGALRM, &action, nullptr);
-  sigevent notice{};
-  notice.sigev_notify = SIGEV_THREAD_ID;
-  notice.sigev_signo = SIGALRM;
-  notice.sigev_value.sival_ptr = this;
-  notice._sigev_un._tid = ::gettid();
-  if (::timer_create(CLOCK_MONOTONIC, &notice, &timer_) != 0) throw_errno("cannot make a timer");
+  if (!transport::create_thread_timer(SIGALRM, timer_, this)) throw_errno("cannot make a timer");
   const itimerspec at_once{.it_value = {.tv_nsec = 1}};
   if (::timer_settime(timer_, 0, &at_once, nullptr) != 0) throw_errno("cannot set a timer");
 }
