@@ -58,4 +58,4 @@ The slowest starts of those three runs took 2.9 to 3.7 s. So 512 to a core leave
 
 **Not tried.** An agent that may take a real-time priority could start at the least one, as the daemon does. The thread that asks for a priority is not the cause, since these agents start none.
 
-**Tests.** Two are expected to fail. tests/guest/test_dense_start.py has 512 guests on one core. tests/guest/test_dense_boot.py has 64, and boots them until a boot takes over 3 s.
+**Tests.** Two are expected to fail. tests/guest/test_dense_start.py has 512 guests on one core. tests/guest/test_dense_boot.py has 64, and boots them until a boot takes over 3 s. If 40 boots are all in time, it doubles the guests, so that a faster machine fails it too.

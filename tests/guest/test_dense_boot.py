@@ -8,7 +8,8 @@ import time
 from known_bug import known_bug, the_bug
 from rig import PREFIX, wait_for
 
-GUESTS = 64
+# Which boot of 64 is late is a matter of chance. A machine that is too fast for any gets more guests.
+CROWDS = [64] * 40 + [128, 256, 512]
 CORES = sorted(os.sched_getaffinity(0))
 # Both the loop and the guest's command wait for the end of their input. The loop ends with the command.
 GUEST = """exec 3<&0
@@ -49,7 +50,7 @@ def test_every_guest_is_synced_within_3_s(plant):
     os.sched_setaffinity(0, CORES[:1])
     plant.start_daemon()
     wait_for((plant.regions / "ring").exists, 20, "daemon")
-    for boot in range(40):
-        took = seconds_to_boot(plant, [f"guest{boot}-{number}" for number in range(GUESTS)])
+    for boot, guests in enumerate(CROWDS):
+        took = seconds_to_boot(plant, [f"guest{boot}-{number}" for number in range(guests)])
         with the_bug():
             assert took <= 3
