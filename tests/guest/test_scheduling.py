@@ -17,6 +17,7 @@ from stolen_time import StolenTime, require_quiet_machine, unless_time_was_stole
 CORES = sorted(os.sched_getaffinity(0))
 WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
 SAMPLES_PER_LINE = 250
+RESCUE_NS = 13_500_000  # The rescuer's slack, its wait for a gap, and the period of the rounds.
 # It prints a line as it begins, and one for each stall that could cost a round. No task outranks it.
 WITNESS = """import os, time
 os.write(1, b"0 0\\n")
@@ -60,7 +61,7 @@ def synced_without_yielding(plant):
 
 
 def watch_for_stalls(plant, cores):
-    """The function tells if the hypervisor or the kernel stopped one of the cores between two times."""
+    """The function tells for how long the hypervisor or the kernel stopped the cores between two times."""
     log = plant.folder / "stalls"
     with log.open("a") as lines:
         for core in cores:
@@ -69,14 +70,18 @@ def watch_for_stalls(plant, cores):
 
     def stalled(at, until):
         stalls = (map(int, line.split()) for line in log.read_text().splitlines())
-        return any(ended > at and began < until for began, ended in stalls)
+        return sum(max(0, min(ended, until) - max(began, at)) for began, ended in stalls)
 
     return stalled
 
 
 @needs_real_time
 def test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms(plant):
-    """Any dropout fails it, unless the daemon's core or the guest's stood still while that margin ran out."""
+    """Any dropout fails it, unless the two cores stood still for all that the margin had to spare.
+
+    The bound takes 3 ms of the 20, so nothing is to spare if the sampler begins in the middle of a round.
+    About one start in a hundred then drops out at once: see shortest-margins-wait-for-a-gap.
+    """
     stalled = watch_for_stalls(plant, [CORES[0], CORES[-1]])
     plant.start_daemon(**on(CORES[:1], 1))  # Any other task could hold it up for that long.
     plant.start_agent("press", "--oscillator", "own", "--envelope-step-ppm", 50, **on(CORES[-1:]))
@@ -93,18 +98,27 @@ def test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms(plant):
     def is_clean_for_a_second():
         wait_for(is_synced, 20, "SYNCED")
         since = synced_at
-        for first, last, _, synced in blocks_without_yielding(plant, 1):
+        blocks = blocks_without_yielding(plant, 1)
+        margin_ns = (1000 - min(widest for _, _, widest, _ in blocks)) * 20_000  # At 50 ppm.
+        spare_ns = max(0, margin_ns - RESCUE_NS)
+        for first, last, _, synced in blocks:
             if synced < SAMPLES_PER_LINE:
-                wait_for(lambda: stalled(since - 20_000_000, last), 5, "stall that explains the dropout")
-                print("a stall caused a dropout")
+                def is_explained():
+                    return stalled(since - 20_000_000, last) > spare_ns
+
+                if first - blocks[0][0] < 20_000_000:
+                    unexplained_starts.append(not is_explained())
+                else:
+                    wait_for(is_explained, 5, "stall that explains the dropout")
                 return False
             since = first
         return True
 
-    synced_at = 0
+    synced_at, unexplained_starts = 0, []
     with StolenTime(CORES) as stolen:
         clean = sum(itertools.islice(filter(None, (is_clean_for_a_second() for _ in range(40))), 7))
-    with unless_time_was_stolen(stolen.during()):
+    assert sum(unexplained_starts) <= 2
+    with unless_time_was_stolen(stolen.frozen_s()):
         assert clean == 7
 
 
