@@ -79,8 +79,8 @@ def watch_for_stalls(plant, cores):
 def test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms(plant):
     """Any dropout fails it, unless the two cores stood still for all that the margin had to spare.
 
-    The bound takes 3 ms of the 20, so nothing is to spare if the sampler begins in the middle of a round.
-    About one start in a hundred then drops out at once: see shortest-margins-wait-for-a-gap.
+    The bound takes 3 ms of the 20, and the first rescue may take all the rest.
+    So about one start in a hundred drops out at once: see shortest-margins-wait-for-a-gap.
     """
     stalled = watch_for_stalls(plant, [CORES[0], CORES[-1]])
     plant.start_daemon(**on(CORES[:1], 1))  # Any other task could hold it up for that long.
