@@ -138,6 +138,32 @@ TEST_F(Bridged, TimesFromBeforeTheBootHaveABoundAfterAStepBack) {
   EXPECT_EQ(batch().status, COTIME_SYNCED);
 }
 
+TEST_F(Bridged, TimesThatAStepSkippedHaveABoundAfterItIsUndone) {
+  batch([&] { kernel.step(50ms); });
+  for (int turn = 0; turn < 5; ++turn) batch();
+  batch([&] { kernel.step(-50ms); });
+  EXPECT_EQ(batch().status, COTIME_SYNCED);
+  batch([&] { kernel.step(1us); });
+  for (int turn = 0; turn < 40; ++turn) EXPECT_EQ(batch().status, COTIME_SYNCED) << turn;
+  kernel.pass(1ms);
+  for (int turn = 0; turn < 5; ++turn) EXPECT_TRUE(distrusted(batch())) << turn;
+}
+
+TEST_F(Bridged, NoTimeThatCameUnderAnEarlierSettingHasAFalseBound) {
+  std::mt19937 random(1);
+  std::vector<Steered::Moment> stamps;
+  const auto step = [&] {
+    if (random() % 8 == 0) kernel.step(100us * (static_cast<int>(random() % 601) - 300));
+  };
+  for (int turn = 0; turn < 300; ++turn) {
+    kernel.pass(250us);
+    stamps.push_back(kernel.moment());
+    batch(step);
+    stamps.push_back(stamp);
+    for (const Steered::Moment& old : stamps) from(old);
+  }
+}
+
 TEST_F(Bridged, TimesThatComeTwiceHaveNoBound) {
   EXPECT_TRUE(distrusted(batch([&] { kernel.step(-5ms); })));
   for (int turn = 0; turn < 5; ++turn) EXPECT_TRUE(distrusted(batch()));
