@@ -1,6 +1,6 @@
 # A second reading of the proofs and attempts
 
-A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. Each name is a file in [bugs/](bugs).
+A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. A later reader judged the rows that were new or not accepted, and some that had grown, as of cbff05e4. Each name is a file in [bugs/](bugs).
 The verdicts are model-labelled, by readers that wrote none of the code, from those files and the code. Nothing was run for them, so the files' measurements, and what they say of other programs, are taken as given.
 
 A *proof* shows that no fix can be whole without breaking a promise. A *real attempt* was built and run, and leaves room for a better idea. A row is not accepted if a plain case of it has neither.
@@ -33,6 +33,7 @@ A *proof* shows that no fix can be whole without breaking a promise. A *real att
 
 **audit-misses-a-late-follower.** The witnesses that the first proof left out are now asked. What remains needs the state folder to be lost too. With `daemon.lock` also gone, that is a first launch in every file.
 With the lock left, an agent without root has the daemon's doubt but no means to end it. To say good there is a choice.
+The proof does not cover a change of both `name` and `clock`: see below.
 
 **transparent-clock-cannot-be-asked.** Such a ptp4l answers nothing, so it looks like one whose replies cannot arrive. Calling both unknown was built, and gave a false all-clear.
 
@@ -60,6 +61,7 @@ A false trail holds the same word as a true one, so order forbids ignoring it to
 **stranded-handle-stands.** To a handle that can open neither new file, time that passed looks like a leap that was marked in the new region. Running on after the handover was built, and gave leads of up to 10.5 s.
 
 **host-is-good-beside-a-vm-with-no-region.** Without root, a guest that was shut down in the outage and one whose application runs on leave the same files. Doubting both was built, and left the host unknown after each such shutdown.
+With the state folder lost too, it is a new host in every file. The proof does not cover a change of `regions`: see below.
 
 **small-jump-passes-for-drift.** An exchange sees only the sum of a jump and the drift, so any rule that confirms a holdover passes some jump. A stricter one was built, and passed two of eight. The 1 µs is a choice.
 
@@ -81,6 +83,7 @@ A handle that can see nothing has only its memory, which is the same as in a pla
 **member-reads-below-an-observer.** The trail closed the common case. For a counter that goes back it is proved, as for jump-back-without-a-date. Left to try for containers: the agent lends a trail with the region.
 
 **slew-is-served-and-saved.** Three other rules were built. The one that covered these slews cost a minute of SYNCED at a plain boot. Asking chronyd was then built and kept. With no answer, a slew and a correction do give the same looks.
+That is not accepted for a daemon that starts within a slew: see below.
 
 **stamps-lose-their-bound-before-a-handover.** Confirmed stamps now outlast each single loss. For the rest it is proved where a marker may have been lost. Under a running agent it is a choice not to make a conversion wait for the handover.
 
@@ -137,25 +140,36 @@ Left to try: root's agent draws the id only if its search finds a holder.
 Left to try: agent and daemon share one open file, so that a lease can still answer later.
 
 **shortest-margins-wait-for-a-gap.** It is proved up to 8.5 ms, for which a controller that never yields looks like one that will. A shorter wait was built, and interrupted those that do. The rest is a choice. Left to try: a wait that is cut to fit the margin, but never below 8.5 ms.
+A quicker first rescue was built for the margin of 17 ms, and left as many lapses. Their cause is not traced.
 
 **undated-marker-excuses-a-dropout.** Taking the held clock's time for the date was built. It cured this case, but logged a plain pause as unplanned. Left to try: a reader that finds the margin over with no marker notes that in the ceiling's file.
 
+**audit-misses-an-observer-that-read-ahead.** Asking the trails was built and run. It was right in one case of four, and let any user make the audit unknown. With no trail it is proved. Left to try: a count of the handles that stand.
+
+**two-unseen-steps-hide-a-pass.** A timer that is held between agents was built, and run in a VM. It saw the steps, but one of 1 ms made all history unknown, and the answer stayed wrong until an agent ran. Keeping the false good is a choice.
+
+**busy-guests-beside-heavy-real-time-loops.** The attempts are real for the loops, and at 512 guests to a core it is proved. At 64 the wait is now traced to the kernel's locks. Taking fewer was built, and left as many slow boots. Left to try: start at a real-time priority.
+
+**turns-tip-the-kernels-throttle.** An allowance for the daemon's turns was built. It ended the stops at 94%, but had 4 against 1 at 90% and 8 kHz. That is a real attempt, though unfinished. Left to do: trace those, and run it on full hosts.
+
+**observers-cycle-forgets-its-ticks.** Remembering the last epoch's tick was built. It ended the doubled deadlines, but counted 496 ticks too many. Left to try: one last tick through a private epoch.
+
 ## Not accepted
-
-**audit-misses-an-observer-that-read-ahead.** The proof rests on an observer's leaving no record, and most now raise the trail at each bounded reading. It still holds for one that has no trail.
-Left to try: the agent calls the time unknown while the trail stands ahead of the clock. Any user could then cause an unknown, which must be weighed against a false good.
-
-**busy-guests-beside-heavy-real-time-loops.** The attempts are real for the loops, and the scheduler's figures are a proof at 512 guests to a core. At 64 there is CPU time enough, nothing was built, and much of a slow start is sleep that nobody has traced.
-Left to try: trace that, and start without the thread that asks for a priority.
-
-**turns-tip-the-kernels-throttle.** The trials that it cites were judged by hold-ups and dropouts, and report no count of stops. Not stopping a controller matters more than SYNCED, and at 92% there is still room for some turns.
-Left to try: the daemon takes only as much as leaves normal tasks their 5%, and its guests say HOLDOVER if that is too little.
 
 **fed-clock-stays-set-back.** The proof shows only that samples cannot wake chronyd. The promise is that cotime sets no system clock, and to send nothing but samples is a choice. No cure was built.
 Left to try: when the clock is set back, a unit restarts chronyd, or prompts it through its command socket.
 
-**two-unseen-steps-hide-a-pass.** The kernel keeps more than the sum of its steps. A timerfd with `TFD_TIMER_CANCEL_ON_SET`, as in src/library/kernel_clock.cpp, remembers that the clock was set for as long as anybody holds it. What was built helps only while a writer runs.
-Left to try: systemd holds such a timer between two writers, and the next doubts the record only if it was cancelled.
-
 **run-busy-loop-is-late-as-it-locks.** The proof rules out the later tick because some thread would see the clock stand. In a run with one thread, which is asleep just then, none can. The clock already leaves the host's rate to step forward. Nothing was built.
 Left to try: take the later tick, and leave the extra sleep out of the clock, if no other thread has read it meanwhile.
+
+**region-that-is-put-back-is-found-wrong.** Its patch gave the right answer in 10 guests of 10, and was left out because it has not been tried in a VM. That attempt has not failed. Left to do: try it there.
+
+**lost-page-parts-later-epochs.** Nothing was built, and its file names a cure: a copy of the ledger in the ceiling.
+
+**run-early-overruns-halve-a-loop.** Its file has neither an attempt nor a proof.
+
+**slew-is-served-and-saved, for a daemon that starts within a slew.** The fix worked, and was taken back because it cost SYNCED beside a chronyd that steers nothing. A true bound comes before that.
+
+**audit-misses-a-late-follower, where `name` changes with `clock`.** The state folder is kept and notes this boot, so it is no first launch in every file. Nothing was built.
+
+**host-is-good-beside-a-vm-with-no-region, where `regions` changes.** The state folder is kept, and the daemon doubts at first. Nothing was built. Left to try: it notes its last folder there, and the search looks for that folder's regions too.

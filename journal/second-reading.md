@@ -174,3 +174,48 @@ These new tests might fail by chance. None was seen to.
 | `test_dense_boot.py` | Its bug must show in one of 40 boots, which depends on the machine's speed |
 | `test_an_undated_marker_does_not_excuse_the_dropout_before_it` | Its bug must win a race in one of ten tries |
 | `test_nor_is_one_within_the_limit_saved_while_the_guests_estimate_lags` | It holds a live estimate to 2 ppm after fixed sleeps, with no allowance for a stall |
+
+## The rest of those changes
+
+A third reader judged these from the diffs, and built and ran nothing. The verdicts are model-labelled.
+
+From b732e95c to cbff05e4, it read every removed or changed line in the 132 files of `tests` and `src/sim/judge` that 0.6.0 had and that have changed, and what was added inside their old tests and helpers. No old file of `scenarios` changed.
+It read the net change, so not a test that was added after 0.6.0 and changed again before f53ec575. It read new tests only where they stood beside a change, and of the product only a few diffs.
+
+| change | verdict |
+|---|---|
+| The marked test of a fed clock slews by 100 ppm, not 20, and feeds four times as often | The feed follows the product. **Objection:** no test holds 1 µs at the promised 10 ppm. The README puts the bug at over 20 ppm, where 1.12 µs was measured |
+| `run/test_loops.py`: of three loops, only the fastest must find itself punctual | Looser: 0.6.0 passed the old check. Accepted as the price of one clock, which it now checks. The lost part has marked tests |
+| `stolen_time.py` and its users count only cores that stood still, and most excuse no miss that is longer | Stricter |
+| Both checkers of calibrations excuse no disk error that has passed | Stricter |
+| `periodic.cpp` checks order across threads and children. `histories_test.cpp` allows members no quantum | Stricter |
+| `test_random_faults.py` waits for its applications to open the clock, and counts a boot in the counter's file | Accepted. Its faults, seeds and 99% are the same |
+| The audit's reboots blank the region's boot, and its packaged programs may take a real-time priority | Accepted. The units give that right. A real reboot leaves another boot's name, not a blank |
+| Three tests of stamps give one or two more rounds before a stamp must keep its bound | Looser by those rounds, and accepted. Younger stamps now lose their bound, which errs on the safe side |
+| A cycle's error at `trusted_until` is some 110 ns under its limit, not just at it | Accepted. The answer is more cautious, and a new test holds the agent to it |
+| `test_fleet.py`: the slow path's 20 hosts must pass, and the mark has moved to 100. The lucky path's mark is off | Stricter, with the same seed |
+| `test_known_issues.py` allows no mark outside the README | Stricter |
+| `test_real_time_limits.py` waits for the kernel's trace of the hang, not for 10 s | Accepted. Only that hang now counts as the bug |
+| `record_test.cpp`, `statistics_test.cpp`, `disruption_test.cpp`, `gaps_test.cpp`, `loss_test.cpp` and `order_test.cpp` expect other answers | Accepted. They follow fixes, and are as exact as before |
+| Two tests of a lost region kill the agent before they look for its series | Accepted. The series must now stay with no holder, but no longer has to end beside one |
+| Three tests of `test_marking.py` need root, wholly or for a folder | Accepted. CI allows no such skip |
+| Old tests of a wide envelope, a confined handle, a removed device and a stalled crowd have marks | Accepted. Each marks a claim that is new, or replaces a check that the bug is there |
+| `source_fuzzer.cpp` lets a ptp4l that only measures name its source | Looser by that new state, and accepted |
+| `services_test.cpp`, `test_real_time_loops.py`, `library/test_loops.py` and the other files | As strict as before, or stricter |
+
+From eba8da39 to cbff05e4, it read each commit's changes to existing files of `tests`, `src/sim` and the promises.
+
+| change | verdict |
+|---|---|
+| `SteeredRate.OrTheDaemonStartedInIt` passed, and is now expected to fail | **Objection.** A fix was taken back, which lets a false bound in again, so that guests stay SYNCED beside a chronyd that steers nothing. A setting already cured that |
+| The sampler on 20 ms excuses only stalls that use up the margin, and skips only for frozen cores | That cures the objection above. **A new one:** it passes with two dropouts at a start that no stall explains, since the product has them. No marked test has that margin |
+| The loss of a region's record deletes `timescale` again | That cures the other objection above |
+| The promises on a broken envelope and on programs that miss each other | Both are as in 0.6.0 again |
+| The herd's judge has no four phases. A guest that hurried must end up alone in its place | Accepted. It may take a new place, but not beside another |
+| The churn excuses no late boot | Stricter |
+| The test of scale runs with no other beside it. In a crowd the simulator watches at a real-time priority, and kills guests together | Accepted. The scenarios and limits are the same, but other tests no longer disturb it |
+| A restored log on the host must get its line again, and then loses more than a report holds | Accepted. The old check is still made, on a loss that cannot be mended |
+| The marked test of a coarse upgrade steps back, and that of an undated marker stops its agent asleep | Accepted. Each now shows its bug without luck |
+| The dense boot goes on to 512 guests if 40 boots of 64 are in time | Accepted. But a fix for 64 would now go unnoticed |
+| Two live tests wait up to 20 s for a held-up agent's report | Accepted. They wait for a report, not for the answer that they want |
+| 0.6.0's time fills no gap in the roll | Stricter |
