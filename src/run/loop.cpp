@@ -112,6 +112,7 @@ void Loop::follow(const Fix& fix) {
   if (!locked_) delay_ = 0;  // One that has been locked keeps its pace.
   if (!shift_) return;
   delay_ = modulo(ledger()->schedule.phase + *shift_ - origin_, std::min(period_, run.grid(period_)));
+  if (!locked_ && delay_ != 0) has_stepped_ = false;
   locked_ = true;
   if (std::exchange(wants_room_, false) && delay_ == 0)
     ledger()->made_room_for |= size_of(period_), has_made_room_ = true, crowding_ = 0;
@@ -149,9 +150,12 @@ bool Loop::pass_to(std::int64_t time) {
 void Loop::note_return(std::int64_t now, bool regular) {
   constexpr int kWeight = 8;
   constexpr int kTooMuch = 3 * kWeight;
+  constexpr int kTrial = 3;  // So many equal steps show a faster loop.
   const std::int64_t work = now - fired_;
   const bool crowded = work < period_ && work + delay_ > period_ && (let_go_ || !regular);
   crowding_ = std::clamp(crowding_ + (crowded ? kWeight : -1), 0, kTooMuch);
+  if (2 * work < period_ && std::exchange(doubts_period_, false))
+    let_go_ = true, crowding_ = std::max(crowding_, kTrial);
   if (crowding_ == 0) let_go_ = false;
   if (crowding_ < kTooMuch) return;
   let_go_ = true;

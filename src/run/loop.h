@@ -50,9 +50,8 @@ class Loop {
   // Its thread has come back to sleep, for the next period's deadline if it is `regular`.
   void note_return(std::int64_t now, bool regular);
 
-  // A new loop's period may be a few of its true ones, between which it has overrun. A delay that is longer
-  // than its `spare` time would keep it so.
-  void check_room(std::int64_t spare) { let_go_ = let_go_ || (fired_ == 0 && delay_ > spare); }
+  // Its period may be a few of its true ones, between which it has overrun. Its delay would keep it so.
+  void doubt_period() { doubts_period_ = true; }
 
   void count_off_schedule() const;
 
@@ -71,7 +70,7 @@ class Loop {
   int company_ = 0;           // Over 0 if another loop has lately done so too.
 
   bool locked_ = false;                // It has been on the schedule since its start.
-  bool has_stepped_ = false;           // The clock, as it locked.
+  bool has_stepped_ = false;           // It took the lead as it locked, and was granted its step.
   bool leads_ = false;                 // Or has the leader's period.
   std::optional<std::int64_t> shift_;  // See Pace::follow().
   std::int64_t delay_ = 0;
@@ -82,6 +81,7 @@ class Loop {
   bool wants_room_ = false;
   bool has_made_room_ = false;
   bool let_go_ = false;
+  bool doubts_period_ = false;
 };
 
 }  // namespace cotime::run

@@ -26,13 +26,15 @@ class Rhythm {
   // whose period is 0 if there is none, and whose origin is its last tick.
   [[nodiscard]] std::optional<Beat> change(const Schedule& schedule, Beat present, std::int64_t now);
 
+  // Between two deadlines. The last step has the age 0.
+  [[nodiscard]] std::int64_t step(std::size_t age) const { return deadlines_[age] - deadlines_[age + 1]; }
+
   // A step that has repeated too often for chance, or 0.
   [[nodiscard]] std::int64_t steady_step() const;
 
  private:
   static constexpr std::size_t kMostSleepsInPeriod = 8;
 
-  [[nodiscard]] std::int64_t step(std::size_t age) const { return deadlines_[age] - deadlines_[age + 1]; }
   [[nodiscard]] std::optional<Beat> shortest_beat() const;
   [[nodiscard]] bool has_lasted(Beat beat, const Schedule& schedule, Beat present);
   [[nodiscard]] std::optional<Beat> slowing(const Schedule& schedule, Beat present, std::int64_t now);

@@ -3,6 +3,7 @@
 
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/kernel_clocks.h"
@@ -67,10 +68,13 @@ class Sleeper {
 
   void learn(std::int64_t deadline, std::int64_t now) {
     const Schedule& schedule = ledger()->schedule;
+    const std::int64_t spare = std::exchange(spare_, deadline - now);  // At the sleep before.
     from_reading_ = std::exchange(readings_, clock_readings()) != clock_readings();
     loop_.note_return(now, rhythm_.repeats_after(loop_.period()));
     if (const auto beat = rhythm_.change(schedule, {loop_.period(), last_tick_}, now)) {
       loop_.start(beat->period, beat->origin);
+      const auto [least, most] = std::minmax(spare_, spare);
+      if (beat->period == rhythm_.step(0) && least > 0 && 2 * most <= beat->period) loop_.doubt_period();
       last_tick_ = deadline - modulo(deadline - beat->origin, beat->period);
     }
     if (const std::int64_t step = rhythm_.steady_step(); step != 0 && !schedule.fits(step))
@@ -85,7 +89,6 @@ class Sleeper {
       const Look look = look_at_trust();
       if (look.interrupted) return EINTR;
       loop_.follow(look.fix);
-      loop_.check_room(std::max<std::int64_t>(deadline - program_now(CLOCK_MONOTONIC), 0));
       const Aim aim = loop_.aim_at(deadline, look.fix);
       loop_.keep_lead(aim.time);
       spare = std::max(spare, aim.left);
@@ -103,6 +106,7 @@ class Sleeper {
   Rhythm rhythm_;
   Loop loop_;
   std::int64_t last_tick_ = 0;  // Its deadline.
+  std::int64_t spare_ = 0;      // How far off its last deadline was, as it was named.
   Tick expiry_;                 // Of a timer that the thread waits for.
   std::uint64_t readings_ = 0;
   std::uint64_t readings_at_expiry_ = 0;

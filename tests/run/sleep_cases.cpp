@@ -181,7 +181,6 @@ void pulses() {
   }
 }
 
-// As a stepper does on its ramp.
 // Its deadlines are 90 ms after the ticks, and it has 20 ms to spare.
 void busy_from_the_start() {
   Nanos deadline = time_with_phase(100ms, 90ms);
@@ -191,24 +190,22 @@ void busy_from_the_start() {
   }
 }
 
-// Its first two rounds each miss a deadline. The others are 40 ms after the ticks of twice its period.
+// It skips a deadline in each of its first two rounds. The others are 40 ms after the ticks of
+// twice its period.
 void overruns_as_it_starts() {
-  std::thread([] {
-    for (Nanos deadline = now();;) sleep_to(deadline += 10ms);
-  }).detach();
-  std::this_thread::sleep_for(100ms);
+  loop_beside(now(), 10ms);
   Nanos deadline = time_with_phase(100ms, 40ms);
-  int single_steps = 0;
-  for (int round = 0; round < 10; ++round) {
+  for (int round = 0, unbroken = 0; unbroken < 8; ++round) {
+    require(round < 100, "a loop runs at half its rate");
     sleep_to(deadline);
     if (round < 2) std::this_thread::sleep_for(55ms);
     const std::int64_t steps = (now() - deadline) / 50ms + 1;
-    single_steps += steps == 1 ? 1 : 0;
+    unbroken = steps == 1 ? unbroken + 1 : 0;
     deadline += steps * 50ms;
   }
-  require(single_steps > 0, "a loop runs at half its rate");
 }
 
+// As a stepper does on its ramp.
 void speeds_up() {
   const Nanos before = lead();
   Nanos deadline{};
@@ -227,6 +224,18 @@ void trains_beside_a_servo() {
     std::this_thread::sleep_for(train * 50ms);
   }
   require(lead() - before < 1500us || has_stalled(), "each train stepped the clock");
+}
+
+// The second train is refused its step. In each pause the servo takes the lead back.
+void train_resumes_beside_a_servo() {
+  loop_beside(time_with_phase(100ms, 1ms), 100ms);
+  const Nanos before = lead();
+  Nanos deadline{};
+  for (int train = 0; train < 3; ++train) {
+    loop(deadline = train < 2 ? time_with_phase(1ms, 900us) : deadline + 300ms, 1ms, 5);
+    std::this_thread::sleep_for(300ms);
+  }
+  require(lead() - before < 1500us || has_stalled(), "a train stepped the clock as it resumed");
 }
 
 void starts_beside_a_follower_with_no_slack() {
@@ -362,6 +371,7 @@ int main(int argc, char** argv) {
                    {"leaves_idling", leaves_idling},
                    {"pulse_shrinks", pulse_shrinks},
                    {"trains_beside_a_servo", trains_beside_a_servo},
+                   {"train_resumes_beside_a_servo", train_resumes_beside_a_servo},
                    {"starts_beside_a_follower_with_no_slack", starts_beside_a_follower_with_no_slack},
                    {"pulses_now_and_then", pulses_now_and_then},
                    {"pulses_and_begins_again", pulses_and_begins_again},

@@ -72,8 +72,13 @@ def test_a_small_fraction_of_the_period_is_one_loop_with_ticks_of_its_own(press,
     assert len(report_of(press, SLEEPS, case, period=period)["loops"]) == 1
 
 
-def test_trains_of_a_faster_loop_leave_the_clock_to_the_loop_that_was_named(press):
-    assert report_of(press, SLEEPS, "trains_beside_a_servo", period="100ms")["loops"]
+@pytest.mark.parametrize("case", ["trains_beside_a_servo", "train_resumes_beside_a_servo"])
+def test_trains_of_a_faster_loop_leave_the_clock_to_the_loop_that_was_named(press, case):
+    assert report_of(press, SLEEPS, case, period="100ms")["loops"]
+
+
+def test_a_second_loop_that_overruns_as_it_starts_regains_its_rate(press):
+    report_of(press, SLEEPS, "overruns_as_it_starts", period="50ms")
 
 
 def test_a_loop_that_leaves_idling_is_soon_a_fast_one(press):

@@ -58,18 +58,6 @@ def test_a_busy_loop_is_on_time_from_its_third_sleep(press):
         assert loop["late"] == 0
 
 
-@known_bug("run-early-overruns-halve-a-loop")
-def test_a_second_loop_that_overruns_as_it_starts_regains_its_rate(press):
-    program = [PREFIX / "tests/sleep_cases", "overruns_as_it_starts"]
-    run(*program, timeout=60)
-    command = under_run(press, "--period=50ms", *program)
-    for _ in range(5):  # A stall makes its first steps unequal.
-        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
-        with the_bug():
-            assert "half its rate" not in result.stderr
-        assert result.returncode == 0, result.stderr
-
-
 @known_bug("run-direct-deadlines-are-not-moved")
 def test_a_deadline_that_bypasses_the_c_library_is_kept(press):
     command = under_run(press, "--period=1ms", "--max-error=0", PREFIX / "tests/other_waits", "-5", "direct")
