@@ -64,6 +64,9 @@ class PtpReader {
     } else if (has_parent() && id == kTimeStatus && data.size() >= 50) {
       report_.source.offset = Nanos{endian::load_big_s64(data.data())};
       report_.last_sync = endian::load_big_s64(&data[8]);
+      // A port that lacks the path's delay takes each Sync, but has no new offset to hand to anybody.
+      if (report_.only_measures && report_.last_sync != 0)
+        report_.last_sync = report_.source.offset.count() | 1;
     } else {
       return false;
     }

@@ -39,7 +39,7 @@ struct PtpReport {
   records::TimeSource source;
   bool only_measures = false;   // Its servo steers no clock, or has yet to lock.
   bool is_grandmaster = false;  // Or one that stands by. Neither takes samples.
-  std::int64_t last_sync = 0;   // When that came, by a clock that we cannot read. 0 if none has.
+  std::int64_t last_sync = 0;   // It changes with each sample. 0 if none has come.
   Nanos sync_interval{};        // As the port is set, which need not be as its master is.
 };
 

@@ -7,6 +7,7 @@ import sys
 import pytest
 from known_bug import known_bug, the_bug
 from rig import run, wait_for
+from test_chronyd import send_sample
 from time_daemons import Site
 
 MANAGEMENT_FRAMES = """
@@ -49,6 +50,20 @@ def test_a_ptp4l_that_hands_its_samples_to_chronyd_follows_once_chronyd_does(sit
     assert site.wait_for("following")["program"] == "chronyd"
     site.plant.kill(master)
     assert site.wait_for("lost")["program"] == "ptp4l"
+
+
+def test_one_that_gets_no_path_delay_is_lost_whatever_chronyd_follows(site):
+    def once_fed(condition, what):
+        return wait_for(lambda: send_sample(samples, 0) or condition(), 40, what)
+
+    (near, far), samples, log = site.cable(), site.plant.folder / "samples", site.plant.folder / "log"
+    site.grandmaster(far, "-P")
+    site.ptp4l(near, "-s", "-m", stdout=log.open("a"))
+    site.chronyd(f"refclock SOCK {samples} poll -2 filter 1 delay 0.1", stderr=log.open("a"))
+    once_fed(lambda: all(each in log.read_text() for each in ("to UNCALIBRATED", "Selected")), "both choices")
+    time.sleep(0.5)  # Until its first Sync it is lost anyway.
+    site.daemon()
+    assert once_fed(lambda: {site.source().get("state")} & {"following", "lost"}, "verdict") == {"lost"}
 
 
 def test_a_grandmaster_that_stands_by_follows_its_own_source(site):

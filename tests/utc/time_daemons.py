@@ -42,10 +42,10 @@ class Site:
         return self.ptp4l(interface, "--clockClass=6", "--clockIdentity=020000.fffe.000006", *settings,
                           socket="/run/grandmaster", **more)
 
-    def chronyd(self, *directives):
+    def chronyd(self, *directives, **options):
         root = unpack("chrony")
         return self.plant.start(*self.inside, root / "usr/sbin/chronyd", "-dx", "-u", "root", "port 0",
-                                "pidfile /run/chronyd.pid", "bindcmdaddress /", *directives,
+                                "pidfile /run/chronyd.pid", "bindcmdaddress /", *directives, **options,
                                 env=os.environ | {"LD_LIBRARY_PATH": str(root / "usr/lib/x86_64-linux-gnu")})
 
     def daemon(self, *flags, packaged=True, **clocks):
