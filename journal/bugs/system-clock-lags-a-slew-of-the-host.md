@@ -42,6 +42,17 @@ That is still over 1 µs at 20 ppm, and 24 guests would take most of a core. It 
 In an emulated VM the steady error stayed under 140 ns in three runs. A configuration with the old `poll` still works, and lags as before. The test now slews by 100 ppm.
 In one run by a tester, the agent took 1.8% of a core in place of 0.8%, and chronyd gave up the source during a stop of 0.4 s.
 
+**Gentle changes.** The tester of the clients measured the whole chain again, with six changes of each size. The worst error was 0.9 µs at 4 ppm, 1.2 at 6, 1.9 at 10 and 2.7 at 20, and it stayed over 1 µs for up to 0.85 s.
+So the bug begins below the 10 ppm that the promises assume. chronyd keeps its older polls while the bend is gentle, so we tried `maxsamples`, with four changes each:
+
+| `maxsamples` | worst at 8 ppm, µs | at 20 ppm, µs |
+|---|---|---|
+| 16 | 1.4 | 2.6 |
+| 8 | 1.4 | 2.7 |
+| 4 | 1.1 | 2.3 |
+
+None holds 1 µs, so the shipped file stays.
+
 **A limit.** It is among the assumptions in docs/reference/promises.md. A program that needs a bound uses libcotime's UTC, whose bound covers a change of rate.
 
 **Test.** `test_the_system_clock_stays_within_1us_when_the_host_begins_to_slew` in tests/guest/test_chrony.py.
