@@ -13,7 +13,19 @@ Neither a pause nor a step of the host does this. The first leaves the clock beh
 **Cause.** chronyd uses samples only when it polls, and its timers are times of the clock that was set. So its next poll comes when that clock has caught up.
 It moves them for a jump that it detects, but `JUMP_DETECT_THRESHOLD` in its sched.c is a fixed 10 s, of whole seconds.
 
-**Why no fix is possible here.** cotime never sets a system clock, so only chronyd can mend it. All that the agent may do to chronyd is send samples, which it goes on doing, and none runs a timer.
-No setting of chronyd's changes the threshold, and a shorter poll is late by just as much.
+No setting of chronyd's changes the threshold, a shorter poll is late by just as much, and no sample runs a timer.
+
+**What was tried.** experiments/set_back runs a watcher as root in an emulated VM, beside the real chronyd and kernel. It acts when `cotime status` has shown the clock over 1 ms behind at two looks, since a pause looks the same for a moment.
+The clock was set back by 6 to 7 s, three times for each cure. The VM shared its cores with builds, so the watcher was slow.
+
+| the watcher | over 1 µs off for, s | |
+|---|---|---|
+| does nothing | 6.8, 7.1, 6.3 | |
+| prompts chronyd with `burst`, `refresh`, `reselect`, `reset sources` and `makestep` | 6.9, 6.3, 6.5 | None of them polls a reference clock |
+| restarts chronyd | 6.6, 5.0, 3.0 | |
+| gives chronyd the offset with `doffset`, and then `makestep` | 2.4, 2.9, 4.9 | The clock was then 1.1 to 4.0 µs ahead, and went back again |
+
+So two of them shorten it, though neither kept within 3 s here. Neither was adopted. Each needs a new program that runs as root in every fed guest, where the agent has no capability.
+The first would restart another package's service, under a name that differs between systems. The second makes cotime set the system clock, by way of chronyd, and would do so beside any configuration.
 
 **Test.** `test_a_system_clock_that_is_set_back_is_right_again_within_3_s`, in tests/utc/test_chrony_in_vm.py, is expected to fail. Its control is a step of 20 s.

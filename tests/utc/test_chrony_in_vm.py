@@ -94,13 +94,15 @@ def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, vm):
 def test_a_system_clock_that_is_set_back_is_right_again_within_3_s(vm):
     def seconds_wrong_after(back):
         def has_recovered():
-            found.extend(comparisons(vm, 1))
-            wrong = [each for each in found if each.offset < -1e9]
-            return wrong and found[-1] != wrong[-1] and (wrong[-1].utc - wrong[0].utc + 1) / 1e9
+            found.extend(fresh := comparisons(vm, 1))
+            return len(fresh) > 1 and fresh[-1].offset > -1e9
 
-        found = []
         vm.sh(f"date -s @$(($(date +%s) - {back}))")
-        return wait_for(has_recovered, 30, "step")
+        found = comparisons(vm, 0)
+        wait_for(has_recovered, 30, "step")
+        # A quick step may fall between two comparisons.
+        wrong = [each.utc for each in found if each.offset < -1e9]
+        return (wrong[-1] - wrong[0]) / 1e9 if wrong else 0
 
     assert seconds_wrong_after(20) < 3
     wrong_for = seconds_wrong_after(6)
