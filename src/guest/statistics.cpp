@@ -271,8 +271,8 @@ void Statistics::count_round(const clock::ClockModel& before, clock::ClockModel 
   if (circumstances.has_stragglers || circumstances.handed_over) report_.all_followed = HostTime::max();
   report_.error = fresh.error;
   confirm();
-  // Handles may have outlived the counts, with the clock's folder.
-  if (!ever_synced_ && circumstances.has_stragglers) note_error(kUnbounded, elapsed);
+  // Such handles may have outlived the counts too, with the clock's folder.
+  if (circumstances.has_stragglers) note_error(kUnbounded, elapsed);
   if (ever_synced_)
     note_error(circumstances.handed_over ? kUnbounded : std::max(aged.error, fresh.error), elapsed);
   ever_synced_ = ever_synced_ || is_synced;

@@ -359,6 +359,13 @@ TEST_F(StatisticsTest, ABootCountsTowardsTheWidestBoundOnlyIfOldHandlesMayBeLeft
   }
 }
 
+TEST_F(StatisticsTest, TheWidestBoundIsOpenForAsLongAsAHandleMayBeOnALostPage) {
+  for (Nanos now = 100ms; now < 200s; now += 100ms) answered(model_at(now), {.has_stragglers = true});
+  EXPECT_EQ(report.widest_recent_error, kUnbounded);
+  for (Nanos now = 200s; now < 400s; now += 100ms) answered(model_at(now));
+  EXPECT_LE(report.widest_recent_error, kSyncedLimit);
+}
+
 TEST_F(StatisticsTest, BlamesNoSilenceForANewSteeringLimit) {
   for (const Nanos now : {100ms, 200ms, 300ms}) unanswered(model_at(now), {.steering_limit_ppm = 2});
   answered(model_at(400ms, Status::kHoldover), {.steering_limit_ppm = 1});

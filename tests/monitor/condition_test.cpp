@@ -9,6 +9,7 @@
 #include "monitor/describe.h"
 #include "monitor/heartbeat.h"
 #include "support/fake_agent.h"
+#include "support/known_bug.h"
 
 namespace cotime::monitor {
 namespace {
@@ -66,6 +67,15 @@ TEST_F(ConditionTest, AnAgentIsItsStatusOnlyWhileItWrites) {
   ++successors.agent_id;  // As every agent has its own, none repeats the report that was seen to stand still.
   start_agent(successors);
   EXPECT_EQ(look().state, State::kSynced);
+}
+
+TEST_F(ConditionTest, AGuestWithAHandleOnALostPageIsNotCalledSynced) {
+  GuestReport report = synced_report();
+  report.all_followed = HostTime::max();
+  start_agent(report);
+  const Condition condition = look();
+  ASSERT_TRUE(condition.current());
+  known_bug("status-hides-a-stranded-handle", !condition.synced());
 }
 
 TEST_F(ConditionTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
