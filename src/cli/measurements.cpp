@@ -225,6 +225,8 @@ json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
     survey = survey_guest(clock);
     watched.add(survey);
     if (survey.contains("daemon")) watched.add_identity("daemon", survey.at("daemon").at("serving"));
+    if (survey.contains("pid")) watched.add_identity("agent", survey.at("pid"));
+    if (survey.contains("daemon_serial")) watched.add_serial("daemon", survey.at("daemon_serial"));
     return !survey.contains("agent_problem");
   });
   json measured{{"guest", watched.results()}, {"survey", survey}};

@@ -46,7 +46,9 @@ json status_of(const ServiceContext& context) {
   status["pid"] = ::getpid();
   status["state_folder"] = state_folder(context);
   status["region"] = describe_region(*mapping);
-  status["daemon"] = monitor::describe_daemon(served, region.host.read());
+  const auto host = region.host.read();
+  status["daemon"] = monitor::describe_daemon(served, host);
+  if (host) status["daemon_serial"] = host->serial;
   return status;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 
 namespace cotime::qualify {
 namespace {
@@ -64,6 +65,10 @@ void GuestWatch::add_pairing(const json& guest) {
 
 void GuestWatch::add_identity(const std::string& program, const json& identity) {
   if (*identities_.emplace(program, identity).first != identity) lost_ = program;
+}
+
+void GuestWatch::add_serial(const std::string& program, std::uint64_t serial) {
+  if (serial < std::exchange(serial_, serial)) lost_ = program;
 }
 
 json GuestWatch::results() const {

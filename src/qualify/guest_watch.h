@@ -17,6 +17,8 @@ class GuestWatch {
 
   // A program counts as lost if this ever changes.
   void add_identity(const std::string& program, const nlohmann::json& identity);
+  // Or if this falls, since each start counts from 0.
+  void add_serial(const std::string& program, std::uint64_t serial);
 
   // The measurements. Whatever could not be seen is left out.
   [[nodiscard]] nlohmann::json results() const;
@@ -28,6 +30,7 @@ class GuestWatch {
   nlohmann::json last_ = nlohmann::json::object();
   nlohmann::json longest_ = nlohmann::json::object();  // Of the waits for a CPU, on either side.
   nlohmann::json identities_ = nlohmann::json::object();
+  std::uint64_t serial_ = 0;
   std::string lost_;
   double silence_ns_ = 0;
   std::size_t synced_ = 0;

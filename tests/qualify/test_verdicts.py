@@ -61,6 +61,19 @@ def test_a_program_that_is_lost_fails_the_watch_though_it_comes_back(plant, prog
     assert health(json.loads(tool.communicate()[0]))["clock"] == "BROKEN"
 
 
+def test_so_does_a_daemon_that_is_back_at_once_when_the_tool_runs_in_the_guest(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    wait_for(lambda: plant.in_guest("press", "status")["holdover_margin_ns"] > 4e9, 30, "margin")
+    tool = plant.start(PREFIX / "bin/cotime", "qualify", "--clock", plant.clock("press"), "--seconds", 4,
+                       "--json", stdout=subprocess.PIPE)
+    while tool.poll() is None:  # Nothing shows when its watch begins.
+        plant.kill(plant.daemon)
+        plant.start_daemon()
+        time.sleep(1.5)
+    assert json.loads(tool.communicate()[0])["measured"]["guest"].get("lost") == "daemon"
+
+
 @pytest.mark.parametrize("program", ["daemon", "agent"])
 def test_so_does_one_that_hangs_for_a_while(plant, program):
     tool = begin_a_watch_with_margin(plant)
