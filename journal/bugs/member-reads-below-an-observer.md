@@ -29,7 +29,10 @@ The segments are marked for removal at once, so they last as long as any handle 
 
 **Open** if the counter goes back under the marker, or either program has no trail. A container has its own System V memory as a rule, and under a seccomp filter the library does not risk the calls. Nor does a handle get one later if none existed at its opening. The cure there is to admit the program as a member.
 
+It is also open once the agent and every handle have ended, since the trails go with their last holder. The tester of the core saw 2.3 to 2.7 s after a double outage of that length.
+The next agent then has the same files whether an observer read or the counter leapt, which is the case of the proof above. Segments that outlast their holders would leak one set for each guest that is killed, until the system has none left.
+
 **Cost.** If the counter leaps ahead under an undated marker, an observer that has read the leap delays SYNCED as a member would, and so does a false trail. The tester of the fixes saw 9.9 s for a leap of 5 s. The most is twice the margin, or 60 s by default.
 Whoever can write a trail can also wipe it or free its page, so [users have their own](any-user-stalls-an-observer.md).
 
-**Tests.** `Order.NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate` and `Order.AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin`. `Order.NorIfTheCounterGoesBackUnderIt` is expected to fail. The drawn histories have no trail.
+**Tests.** `Order.NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate` and `Order.AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin`. `Order.NorIfTheCounterGoesBackUnderIt` and `Order.NorIfTheTrailsHaveGoneWithTheirLastHolder` are expected to fail. The drawn histories have no trail.

@@ -39,6 +39,9 @@ struct EpochNote {
   friend bool operator==(const EpochNote&, const EpochNote&) = default;
 };
 
+// The timescales whose own ids the clock has had as epochs, in the agent's own format.
+using UsedEpochs = std::array<std::uint64_t, 65>;
+
 // The agent's parts of the two files.
 struct AgentArea {
   std::array<std::byte, 8064> memory;
@@ -50,6 +53,7 @@ static_assert(sizeof(AgentArea) == sizeof(Page::agent_area));
 
 struct CeilingArea {
   transport::Checksummed<EpochNote> note;
+  transport::Checksummed<UsedEpochs> used_epochs;  // Written before the note, so it is never the older.
 
   [[nodiscard]] static CeilingArea& of(CeilingFile& file) {
     return *reinterpret_cast<CeilingArea*>(&file.agent_area);

@@ -79,8 +79,9 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publ
   const std::optional<sync::Evidence> kept = keeper_.recall(area);
   std::optional<sync::Memory> memory = keeper_.recall_memory(area);
   if (!memory && !kept && writer.had_earlier_page())
-    memory = {.failures =
-                  noted_failures(options, *region_, writer.former_boot(), writer.has_lost_its_notes())};
+    memory = {
+        .failures = noted_failures(options, *region_, writer.former_boot(), writer.has_lost_its_notes()),
+        .epochs = std::bit_cast<sync::EpochLedger>(writer.left_epochs())};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
   take_over_consent(*region_, writer);
   if (const auto earlier = earlier_report(*link_, writer);
@@ -148,7 +149,8 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   keeper_.keep(area, machine_.synchronizer().evidence());
   clock::ClockModel model = *publish.model;
   writer_.permit(consents_.apply(writer_.note().consent, before, model));
-  circumstances_.dropped = !writer_.publish(model);
+  circumstances_.dropped =
+      !writer_.publish(model, std::bit_cast<clock::UsedEpochs>(machine_.synchronizer().memory().epochs));
   if (writer_.note().epoch != before.epoch) machine_.synchronizer().end_consent();
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);

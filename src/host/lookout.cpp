@@ -135,7 +135,7 @@ void Lookout::tell(const Member& member) const {
     host_status.namespace_word = own;
   if (!signal.present() || host_status.timescale != timescale_.id() ||
       host_status.reference != reference_.code())
-    host_status.serve(timescale_.id(), reference_.code());
+    host_status.serve(timescale_.id(), reference_.code(), timescale_.left_unstepped());
   // If the region is in fact being removed, it is voided again when it has gone.
   if (signal.voided() && !member.mapping->replaced()) {
     auto& claim = member.mapping->as<records::Claim>(records::kClaimOffset);

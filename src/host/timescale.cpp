@@ -133,6 +133,14 @@ double step_between(const TimescaleRecord& earlier, const TimescaleRecord& prese
   return std::min(advance - (least - steering), 0.0) + std::max(advance - (most + steering), 0.0);
 }
 
+// The kernel steers both clocks alike, so only a step can part them.
+bool is_on_unstepped_tai(const TimescaleRecord& earlier) {
+  const TimescaleRecord present{.before = read_clock(CLOCK_BOOTTIME),
+                                .reference = HostTime{read_clock(CLOCK_TAI)},
+                                .after = read_clock(CLOCK_BOOTTIME)};
+  return earlier.choice == transport::identity_of("tai") && step_between(earlier, present, -kWitnessPpm) == 0;
+}
+
 }  // namespace
 
 bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present, double steering_limit_ppm) {
@@ -165,6 +173,7 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   }
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
+  if (earlier && !goes_on && is_on_unstepped_tai(*earlier)) left_unstepped_ = earlier->id;
   Reference::News& news = reference.news();
   const bool stale = recent && is_short(options.regions);  // The last daemon kept no notes.
   if (stale) despite_lost_files([&] { regions::AllowList(options.regions).tell_vms_apart(); });

@@ -59,6 +59,9 @@ class TimescaleKeeper {
   TimescaleKeeper(const Options& options, Reference& reference, std::uint64_t host_id);
 
   [[nodiscard]] std::uint64_t id() const { return record_.id; }
+  // The last daemon's timescale, if that was on `tai` and only a change of settings has ended it. Otherwise
+  // 0.
+  [[nodiscard]] std::uint64_t left_unstepped() const { return left_unstepped_; }
 
   // Looks at the reference, and mends the record. True if a new timescale has begun.
   bool update();
@@ -71,6 +74,7 @@ class TimescaleKeeper {
   const Reference& reference_;
   TimescaleRecord record_;
   Continuity continuity_;
+  std::uint64_t left_unstepped_ = 0;
   std::optional<platform::Mapping> in_folder_;
   platform::DiskCopy<std::uint64_t> on_disk_;
 };

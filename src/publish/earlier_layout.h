@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "clock/consent.h"
 #include "clock/page.h"
 #include "platform/descriptor.h"
 
@@ -31,6 +32,7 @@ struct Reach {
   std::uint64_t timescale = 0;
   bool consented = false;  // Its page, of the earlier layout, holds a consent.
   std::optional<EarlierCourse> course;
+  UsedEpochs used_epochs{};  // Only a ceiling has them.
 };
 
 // Takes the bound from that page's readers for good. Empty unless it is such a page, has the boot and the

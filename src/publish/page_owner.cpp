@@ -249,7 +249,10 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   if (reach || !time || found->epoch == 0) return reach;
   note = *found;
   lent_[kCeiling] = std::move(file);
-  return Reach{*time, note.epoch, note.timescale};
+  return Reach{.time = *time,
+               .epoch = note.epoch,
+               .timescale = note.timescale,
+               .used_epochs = CeilingArea::of(named).used_epochs.read().value_or(UsedEpochs{})};
 }
 
 std::uint64_t PageOwner::token() const {

@@ -32,7 +32,7 @@ class Publisher {
   [[nodiscard]] Disruption check();
   [[nodiscard]] const ClockModel& current() const { return current_; }
   [[nodiscard]] RawTime next_switch() const { return next_switch_; }
-  bool publish(ClockModel model);
+  bool publish(ClockModel model, const UsedEpochs& used = {});  // The ceiling keeps `used` for left_epochs().
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
   [[nodiscard]] std::uint32_t disruptions() const { return disruptions_; }
   [[nodiscard]] const platform::Counter& counter() const { return counter_; }
@@ -59,6 +59,8 @@ class Publisher {
   // Whether the clock had been set before this agent began, and the model that was then left, if any was.
   [[nodiscard]] bool had_earlier_page() const { return had_time_; }
   [[nodiscard]] const ClockModel& inherited() const { return inherited_; }
+  // As last published, if the page was found lost and its ceiling was not. Otherwise zeros.
+  [[nodiscard]] const UsedEpochs& left_epochs() const { return left_epochs_; }
   // True if there was such a clock, yet neither the region nor the state folder knows of it.
   [[nodiscard]] bool has_lost_its_notes() const { return has_lost_its_notes_; }
 
@@ -102,6 +104,7 @@ class Publisher {
   bool has_lost_its_notes_ = false;
   bool is_new_container_ = false;  // On another timescale, where it owes the last one nothing.
   ClockModel inherited_;
+  UsedEpochs left_epochs_{};
   std::uint64_t earlier_consent_ = 0;
 
   // The timing thread never waits for this, but leaves out a publication. It guards the members below it.
@@ -113,6 +116,7 @@ class Publisher {
   std::optional<Writer> writer_;
   EndedCeilings ended_;
   EpochNote note_;
+  UsedEpochs used_epochs_{};
   Confirmed confirmed_;
   Disruption unreported_ = Disruption::kNone;
   std::optional<Stretch> retracted_in_mending_;

@@ -200,11 +200,12 @@ struct alignas(64) HostStatus {
     return clock == CLOCK_TAI || clock >= kPtpDevice;
   }
 
-  // For a daemon that admits the guest, or begins another timescale.
-  void serve(std::uint64_t new_timescale, std::int64_t new_reference) {
+  // For a daemon that admits the guest, or begins another timescale. `unstepped` is one that is known to
+  // have ended with no step, or 0.
+  void serve(std::uint64_t new_timescale, std::int64_t new_reference, std::uint64_t unstepped = 0) {
     const std::uint64_t before = timescale.load();
     if (before != 0 && before != new_timescale) {
-      alarm_with(0, is_steady() ? Signal::kOneWarning : Signal::kOneAlarm);
+      alarm_with(0, is_steady() || before == unstepped ? Signal::kOneWarning : Signal::kOneAlarm);
       timescale.store(0);
     }
     change([](std::uint64_t word) { return word; });

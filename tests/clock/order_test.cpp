@@ -810,6 +810,17 @@ TEST_F(Order, NorIfTheCounterGoesBackUnderIt) {
   known_bug("member-reads-below-an-observer", now(clock).time_ns >= observed.time_ns);
 }
 
+TEST_F(Order, NorIfTheTrailsHaveGoneWithTheirLastHolder) {
+  rig.advance(100ms);
+  const cotime_reading observed = now(open_as_observer(rig));
+  ASSERT_EQ(observed.status, COTIME_SYNCED);
+  clock.reset();
+  rig.writer.reset();
+  rig.mark_by_vmclock();
+  rig.start_agent();
+  known_bug("member-reads-below-an-observer", now(rig.open()).time_ns >= observed.time_ns);
+}
+
 TEST_F(Order, AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin) {
   const platform::Mapping file(rig.page, platform::Access::kRead);
   const Trails trails(file.as<Page>().trails.read().value(), platform::Access::kRead);

@@ -327,7 +327,6 @@ def test_a_guest_that_was_wholly_removed_in_an_outage_begins_as_a_new_one(plant:
     assert epoch() == first
 
 
-@known_bug("lost-page-parts-later-epochs")
 def test_a_page_that_was_lost_with_no_agent_leaves_later_epochs_alike(plant: Plant) -> None:
     def epoch(guest: str) -> int:
         return plant.in_guest(guest, "now")["epoch"]
@@ -342,8 +341,7 @@ def test_a_page_that_was_lost_with_no_agent_leaves_later_epochs_alike(plant: Pla
     plant.kill(plant.daemon)
     plant.start_daemon("off", "--identity", "another host")
     wait_for(lambda: all(epoch(name) != old for name, old in before.items()), 20, "new epochs")
-    with the_bug():
-        assert epoch("press") == epoch("lathe")
+    assert epoch("press") == epoch("lathe")
 
 
 def test_a_new_container_needs_no_consent_to_be_behind_the_last(plant: Plant) -> None:

@@ -4,6 +4,7 @@ import mmap
 import os
 import re
 import signal
+import struct
 import subprocess
 import sys
 import time
@@ -67,6 +68,22 @@ def test_a_step_of_the_reference_in_an_outage_takes_the_bound_from_a_guest_with_
     alarms = host.metric("reference_alarms_total")
     assert (plant.in_guest("press", "now")["error_ns"] == UNBOUNDED) == (step_ns != 0)
     assert alarms == (step_ns != 0 and not notes_lost)
+
+
+@pytest.mark.parametrize("step_ns", [0, SECOND // 2])
+def test_a_change_of_reference_blames_tai_only_if_that_has_stepped(plant, step_ns):
+    def status():
+        """The count of alarms that are no warnings, and the timescale: see records/host_status.h."""
+        return struct.unpack_from("<5xB10xQ", (plant.regions / "guest-press").read_bytes(), 128)
+
+    host = Host(plant, "tai")
+    plant.kill(plant.daemon)
+    findings, timescale = status()
+    host.upsets[STEP] = step_ns
+    host.reference = "monotonic"
+    host.start()
+    wait_for(lambda: status()[1] not in (0, timescale), 20, "a new timescale")
+    assert status()[0] - findings == (step_ns != 0)
 
 
 def test_a_marker_after_a_step_that_no_daemon_saw_puts_no_member_below_an_observer(plant):
