@@ -233,10 +233,13 @@ TEST_F(Rescue, GivesTurnsToThreadsThatHaveNoPulse) {
   const std::jthread timing = make_rounds(400ms, [](Nanos) {});
   const Rescuer rescuer(pulses, 99);
   std::atomic<bool> lifted = false;
+  std::atomic<bool> started = false;  // A thread's start may outlast the few slices that it gets.
   const std::jthread other([&](const std::stop_token& stop) {
     platform::prepare_timing_thread(core);
+    started = true;
     while (!lifted && !stop.stop_requested()) lifted = platform::own_priority() > kControllers;
   });
+  while (!started) std::this_thread::sleep_for(1ms);
   EXPECT_TRUE(control_until(lifted));
 }
 
