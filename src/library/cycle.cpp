@@ -12,6 +12,7 @@
 #include <memory>
 #include <utility>
 
+#include "clock/epoch.h"
 #include "clock/margin.h"
 #include "library/api.h"
 #include "library/hold.h"
@@ -179,6 +180,7 @@ class Cycle {
     std::int64_t left;
     std::uint32_t disruptions;  // On the cycle's timescale.
     std::uint64_t run;
+    std::int64_t last;   // The last tick of that run that has been given out or counted.
     bool paced = false;  // The aim is on the counter.
   };
 
@@ -270,16 +272,19 @@ class Cycle {
   [[nodiscard, gnu::noinline]] Prospect look(Punctuality punctuality, cotime_tick& tick) const {
     const CycleReading reading = read(tick.woke);
     const std::int64_t now = reading.on_scale.time_ns;
-    const auto prospect = [&](int result, std::int64_t aim, std::int64_t left, bool paced = false) {
-      return Prospect{result, aim, left, reading.on_scale.disruptions, reading.run, paced};
-    };
-    const Prospect at_once = prospect(COTIME_UNTRUSTED, kNone, 0);
     const std::int64_t period = parameters_.period;
-    const bool good = trusts(reader_, reading.on_scale, parameters_.max_error);
-    const bool trusted = good && !is_disrupted(reading);
-    const std::int64_t last = reading.run == run_.get() ? last_.get() : kNone;
     const std::int64_t past = (now - parameters_.phase) % period;
     const std::int64_t newest = now - past - (past < 0 ? period : 0);
+    // Several private epochs may have given out the same tick, which must not use up those to come.
+    const std::int64_t last = reading.run == run_.get()        ? last_.get()
+                              : reading.run == left_run_.get() ? std::min(left_at_.get(), newest + period)
+                                                               : kNone;
+    const auto prospect = [&](int result, std::int64_t aim, std::int64_t left, bool paced = false) {
+      return Prospect{result, aim, left, reading.on_scale.disruptions, reading.run, last, paced};
+    };
+    const Prospect at_once = prospect(COTIME_UNTRUSTED, kNone, 0);
+    const bool good = trusts(reader_, reading.on_scale, parameters_.max_error);
+    const bool trusted = good && !is_disrupted(reading);
     tick.deadline_ns = trusted ? newest : std::max(newest, (last == kNone ? newest : last) + period);
     tick.missed = last == kNone ? 0 : (tick.deadline_ns - last) / period - 1;
 
@@ -307,7 +312,15 @@ class Cycle {
   // Under the hold: notes that the tick is given out, or starts the schedule.
   void move_on(const Prospect& ahead, const cotime_tick& tick) {
     const std::int64_t period = parameters_.period;
-    if (ahead.run != run_.get()) last_.set(kNone);
+    if (ahead.run != run_.get()) {
+      if (!in_private_.get()) left_run_.set(run_.get()), left_at_.set(last_.get());
+      in_private_.set(is_private(tick.woke.epoch));
+      if (!in_private_.get()) left_at_.set(kNone);
+      last_.set(ahead.last);
+    }
+    if (in_private_.get() && left_at_.get() != kNone && tick.deadline_ns != 0 &&
+        ahead.result != COTIME_WAITING)
+      left_at_.set(left_at_.get() + (static_cast<std::int64_t>(tick.missed) + 1) * period);
     if (ahead.result == COTIME_UNTRUSTED) {
       const bool keeps_pace = ahead.aim != kNone && ahead.left > -period;
       paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
@@ -339,6 +352,12 @@ class Cycle {
   Hint<std::uint32_t> disruptions_;
   Hint<bool> fired_;     // The last return was ON_TIME or LATE.
   Hint<bool> had_time_;  // The clock's first setting is no disruption.
+
+  // An observer comes back from private epochs to the run that it left. Its last tick there moves on by as
+  // many as were given out or counted in them, so that each is told of once.
+  Hint<bool> in_private_;
+  Hint<std::uint64_t> left_run_;
+  Hint<std::int64_t> left_at_{kNone};
 };
 
 }  // namespace

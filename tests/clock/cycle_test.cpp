@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <future>
+#include <map>
 #include <thread>
 
 #include "base/kernel_clocks.h"
@@ -395,27 +396,65 @@ TEST_F(Cycle, RingsWithinTheWaitForAnEarlierTickOfTheSameLoop) {
   }).join();
 }
 
-TEST_F(Cycle, OfAnObserverCountsTheTicksOfAPause) {
-  const Handle observer = open_as_observer(rig);
-  const OpenCycle observed = open_cycle(observer, 10ms, 3ms, 1us, 1000);
-  std::uint64_t told = 0;
-  const auto take = [&] {
-    cotime_cycle_turn turn{};
-    if (cotime_cycle_step(observed.get(), &turn, &tick) != COTIME_WAITING && tick.deadline_ns != 0)
+// It has had its first tick.
+struct ObserversCycle : Cycle {
+  void SetUp() override {
+    take();
+    rig.advance(3ms);
+    take();
+    ASSERT_EQ(told, 1);
+  }
+
+  void take() {
+    if (step_or_sleep(observed, tick) != COTIME_WAITING && tick.deadline_ns != 0) {
       told += 1 + tick.missed;
+      EXPECT_GT(tick.deadline_ns, std::exchange(last_of_epoch[tick.woke.epoch], tick.deadline_ns));
+    }
     cotime_cycle_done(observed.get());
-  };
-  take();
-  rig.advance(3ms);
-  take();
-  ASSERT_EQ(told, 1);
+  }
+
+  void mark() {
+    rig.mark();
+    take();
+    ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  }
+
+  void go_on() {
+    for (int round = 0; round < 4; ++round) rig.resync(), rig.advance(10ms), take();
+  }
+
+  Handle observer = open_as_observer(rig);
+  OpenCycle observed = open_cycle(observer, 10ms, 3ms, 1us, 1000);
+  std::uint64_t told = 0;
+  std::map<std::uint64_t, std::int64_t> last_of_epoch;
+};
+
+TEST_F(ObserversCycle, CountsTheTicksOfAPause) {
   rig.advance(100ms);
-  rig.mark();
-  take();
-  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
-  for (int round = 0; round < 4; ++round) rig.resync(), rig.advance(10ms), take();
+  mark();
+  go_on();
   ASSERT_EQ(Nanos{tick.deadline_ns}, 10'143ms);
-  known_bug("observers-cycle-forgets-its-ticks", told == 15);
+  EXPECT_EQ(told, 15);
+}
+
+TEST_F(ObserversCycle, CountsTheTicksOfAPrivateEpochOnce) {
+  for (int marker = 0; marker < 3; ++marker) {
+    mark();
+    for (int round = 0; round < 3; ++round) rig.advance(20ms), take();
+    go_on();
+  }
+  ASSERT_EQ(Nanos{tick.deadline_ns}, 10'303ms);
+  EXPECT_EQ(told, 31);
+}
+
+TEST_F(ObserversCycle, GoesOnAfterManyMarkersWithinAPeriod) {
+  for (int marker = 0; marker < 8; ++marker) {
+    mark();
+    rig.advance(500us), rig.resync(), rig.advance(500us), take();
+  }
+  rig.advance(2ms);
+  go_on();
+  EXPECT_EQ(Nanos{tick.deadline_ns}, 10'053ms);
 }
 
 TEST_F(Cycle, DoesNotLengthenItsLeadByTheWaitForAnEarlierCycle) {
