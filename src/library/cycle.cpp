@@ -195,6 +195,7 @@ class Cycle {
     const bool glanced = turn.rung_for != 0 && paced_.get() != kNone && parameters_.period > kNotice.count();
     const bool had_no_schedule = next_.get() == kNone;
     const Prospect ahead = look(punctuality, tick);
+    if (timer != nullptr && ahead.run != run_.get()) timer->forget_aim();
     if (ahead.left <= 0) move_on(ahead, tick);
     if (glanced) offer_unless_glanced_past(tick);
     // The timer is set already, unless this is a later tick than the thread had foreseen.

@@ -25,6 +25,9 @@ class TickTimer {
     return aim_.load(std::memory_order_relaxed) == aim;
   }
 
+  // The same aim may be another moment from now on.
+  void forget_aim() { aim_.store(kNoAim, std::memory_order_relaxed); }
+
   // For a tick that is `time_left()` away. `aim` names it, so that a spin sets the timer only once. The time
   // is absolute, since the thread may lose its CPU at any point.
   template <class TimeLeft>

@@ -396,6 +396,19 @@ TEST_F(Cycle, RingsWithinTheWaitForAnEarlierTickOfTheSameLoop) {
   }).join();
 }
 
+// As UTC is at a leap second.
+TEST_F(Cycle, SetsItsTimerAgainIfTheClockIsSetBackInTheSpin) {
+  ASSERT_GE(cotime_cycle_fd(cycle.get()), 0);
+  rig.advance(3ms - 1us);
+  cotime_cycle_turn turn{};
+  ASSERT_EQ(cotime_cycle_step(cycle.get(), &turn, &tick), COTIME_WAITING);
+  const Nanos for_second_tick = last_setting;
+  rig.set(HostTime{9'993ms + 1us}, Rig::kEpoch + 1);
+  ASSERT_EQ(cotime_cycle_step(cycle.get(), &turn, &tick), COTIME_UNTRUSTED);
+  ASSERT_EQ(Nanos{tick.deadline_ns}, 10'003ms);
+  EXPECT_GT(last_setting, for_second_tick + 5ms);
+}
+
 // It has had its first tick.
 struct ObserversCycle : Cycle {
   void SetUp() override {
