@@ -23,7 +23,8 @@ struct Outlook {
 class Reader {
  public:
   // Throws std::system_error, with the errors of cotime_open().
-  explicit Reader(const std::filesystem::path& page) : tracker_(page) {}
+  explicit Reader(const std::filesystem::path& page, Nanos patience = kPatienceAtOpening)
+      : tracker_(page, patience) {}
 
   [[nodiscard, gnu::always_inline]] cotime_reading now() noexcept {
     if (Issued given; read_plainly(given)) [[likely]]

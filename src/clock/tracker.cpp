@@ -17,8 +17,6 @@ namespace {
 
 using platform::Access;
 
-constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
-constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
 // An agent that was too busy to lend its files may soon answer, so the first attempts come quickly.
 constexpr Nanos kFirstRetry = std::chrono::microseconds{100};
 
@@ -106,23 +104,23 @@ Unobtrusive::~Unobtrusive() {
   errno = errno_;
 }
 
-Tracker::Tracker(const std::filesystem::path& page)
+Tracker::Tracker(const std::filesystem::path& page, Nanos patience)
     : names_{std::filesystem::absolute(page), beside(page, kCeilingSuffix)},
       lender_(beside(page, kLenderSuffix)) {
-  const int failure = open_first(names_);
+  const int failure = open_first(names_, patience);
   if (failure == 0) return;
   // A second name counts only while the page has its first too.
   const std::string second = beside(page, kCoveredSuffix);
   if (platform::facts_of(second).st_nlink < 2 || platform::is_a_strangers(second) ||
-      open_first({second, second + kCeilingSuffix}) != 0)
+      open_first({second, second + kCeilingSuffix}, patience) != 0)
     throw std::system_error(failure, std::generic_category());
 }
 
-int Tracker::open_first(const Names& names) {
+int Tracker::open_first(const Names& names, Nanos patience) {
   MappedFiles first;
-  int failure = open(names, nullptr, kPatienceAtOpening / 2, first);
+  int failure = open(names, nullptr, patience / 2, first);
   // The agent answered, but is busy or between two pages.
-  for (Nanos waited{}; failure == EBUSY && waited < kPatienceAtOpening / 2 - kRetry; waited += 2 * kRetry) {
+  for (Nanos waited{}; failure == EBUSY && waited < patience / 2 - kRetry; waited += 2 * kRetry) {
     ::usleep(kRetry / std::chrono::microseconds{1});
     failure = open(names, nullptr, kRetry, first);
   }

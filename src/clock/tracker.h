@@ -13,11 +13,14 @@ namespace cotime::clock {
 
 // The most between two looks for a new page. It is well under the time that a new agent takes to be SYNCED.
 constexpr Nanos kRetry = std::chrono::milliseconds{20};
+// With an agent that does not answer.
+constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
+constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
 
 class Tracker {
  public:
   // Throws std::system_error, with the errors of cotime_open().
-  explicit Tracker(const std::filesystem::path& page);
+  explicit Tracker(const std::filesystem::path& page, Nanos patience = kPatienceAtOpening);
   Tracker(const Tracker&) = delete;
   Tracker& operator=(const Tracker&) = delete;
   ~Tracker();
@@ -53,7 +56,7 @@ class Tracker {
     return static_cast<std::uint64_t>((now - since).count()) >= static_cast<std::uint64_t>(span.count());
   }
 
-  [[nodiscard]] int open_first(const Names& names);
+  [[nodiscard]] int open_first(const Names& names, Nanos patience);
   [[nodiscard]] int open(const Names& names, const Files* earlier, Nanos patience,
                          MappedFiles& result) noexcept;
   [[nodiscard]] bool is_unattended(const HandleState::Careful& read);

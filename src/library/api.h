@@ -9,7 +9,8 @@
 #include "library/segment_cache.h"
 
 struct cotime_clock {
-  explicit cotime_clock(const char* path) : reader(path) {}
+  explicit cotime_clock(const char* path, cotime::Nanos patience = cotime::clock::kPatienceAtOpening)
+      : reader(path, patience) {}
 
   cotime::clock::Reader reader;
   cotime::clock::SegmentCache segment_cache;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "library/api.h"
 
 namespace cotime::run {
 namespace {
@@ -32,9 +33,10 @@ std::int64_t raise_to(std::atomic<std::int64_t>& shared, std::int64_t least) {
   return std::max(seen, least);
 }
 
-int ScheduleClock::open(const Ledger& ledger) {
+int ScheduleClock::open(const Ledger& ledger, bool in_loop) {
   const Schedule& schedule = ledger.schedule;
-  int failure = cotime_open(ledger.clock_page.data(), &clock);
+  const Nanos patience = in_loop ? clock::kPatienceInARead : clock::kPatienceAtOpening;
+  int failure = clock::result_of([&] { clock = new cotime_clock(ledger.clock_page.data(), patience); });
   if (failure == 0 && schedule.timescale != COTIME_REFERENCE)
     failure = cotime_cycle_open_on(clock, schedule.timescale, schedule.period, schedule.phase,
                                    schedule.tolerance, schedule.max_error, &cycle);

@@ -44,8 +44,8 @@ struct ScheduleClock {
   cotime_clock* clock = nullptr;
   cotime_cycle* cycle = nullptr;  // Only to read UTC or TAI as a cycle does. Null on the reference.
 
-  // Returns what cotime_open() does.
-  [[nodiscard]] int open(const Ledger& ledger);
+  // Returns what cotime_open() does. Within a loop, it waits for the agent no longer than a read would.
+  [[nodiscard]] int open(const Ledger& ledger, bool in_loop = false);
 
   // UNSYNCED unless it is open.
   [[nodiscard]] Fix fix(const Ledger& ledger, std::int64_t (*kernel_now)()) const;

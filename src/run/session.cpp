@@ -51,7 +51,7 @@ void look_for_ledger() {
 int open_clock() {
   constexpr std::int64_t kLeastPause = 100'000'000;
   const std::int64_t began = kernel_now();
-  const int failure = session.opened.open(*ledger());
+  const int failure = session.opened.open(*ledger(), has_started());
   const std::int64_t ended = kernel_now();
   if (failure == 0) session.clock = &session.opened;
   // An agent that does not answer makes it slow. It takes a hundredth of the loop's time at most.

@@ -2,7 +2,9 @@
 
 import errno
 import json
+import select
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -162,6 +164,32 @@ def test_a_child_that_starts_with_no_clock_is_told_and_joins_the_schedule_later(
     press.start_agent("press")
     ticks_in_phase(controller)
     controller.finish()
+
+
+# It finds no page as it starts. Then it may not write the ceiling, and asks a socket that never answers.
+WITH_A_DEAF_AGENT = """
+mount --bind /dev/null "$0" && mount --bind -o ro "$0.ceiling" "$0.ceiling" &&
+mount --bind "$1" "$0.markers" && exec "$2" -c "$3" "$0"
+"""
+LONGEST_PERIOD = """
+import ctypes, os, sys, time
+libc, fired = ctypes.CDLL(None), [time.monotonic_ns()]
+assert libc.umount(os.fsencode(sys.argv[1])) == 0
+for deadline in range(fired[0], fired[0] + 10**9, 10**6):
+    libc.clock_nanosleep(1, 1, (ctypes.c_long * 2)(*divmod(deadline, 10**9)), None)
+    fired.append(time.monotonic_ns())
+print(max(later - sooner for sooner, later in zip(fired, fired[1:])))
+"""
+
+
+def test_a_loop_does_not_wait_for_an_agent_as_it_opens_the_clock(press):
+    deaf = press.clock("deaf")
+    with socket.create_server(str(deaf), family=socket.AF_UNIX) as agent:
+        longest = run(*under_run(press, "--period=1ms", "unshare", "--map-root-user", "--mount", "sh", "-c",
+                                 WITH_A_DEAF_AGENT, press.clock("press"), deaf, sys.executable,
+                                 LONGEST_PERIOD), timeout=60).stdout
+        assert select.select([agent], [], [], 0)[0], "it has not asked"
+    assert int(longest) < 490 * MS
 
 
 WITH_ANOTHER_RELEASES_LEDGER = """
