@@ -53,13 +53,13 @@ void RegionFolder::own() {
     lock_ = regions::own_entry(path, "cotime-host");
     notes_ = regions::open_entry(path, Access::kWrite);
   }
+  if (allow_list_) holders_.enter_losses(*allow_list);
   allow_list_ = std::move(allow_list);
   const auto enter = [this](const auto& file) {
     if (file && !file->replaced()) allow_list_->enter(*file);
   };
   enter(port_table_.ring);
   for (const Member& member : port_table_.members) enter(member.mapping);
-  holders_.enter_losses(*allow_list_);
   watched_ = false;
 }
 

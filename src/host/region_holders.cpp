@@ -81,6 +81,7 @@ void RegionHolders::lose(const Member& member, regions::AllowList& record) {
 
 void RegionHolders::enter_losses(regions::AllowList& record) const {
   for (const Lost& lost : lost_) record.note_loss(*lost.member.mapping, lost.had_notice);
+  if (has_missed_a_loss_) record.note_lost_record();
 }
 
 void RegionHolders::follow(regions::AllowList& record) {

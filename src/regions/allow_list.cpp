@@ -168,8 +168,10 @@ void AllowList::note_complete() { add(kComplete); }
 // Each daemon lengthens the file by a note of its reference.
 void AllowList::note_earlier_daemon() {
   if (!cover(kComplete) && std::cmp_equal(platform::facts_of(file_.path()).st_size, kSize))
-    add(kFollowsALostRecord);
+    note_lost_record();
 }
+
+void AllowList::note_lost_record() { add(kFollowsALostRecord); }
 
 void AllowList::tell_vms_apart() {
   std::set<std::uint64_t> vms;

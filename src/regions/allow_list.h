@@ -52,6 +52,8 @@ class AllowList {
   void note_complete();
   // For any other. If the record shows no trace of the earlier one, it has taken the place of a lost record.
   void note_earlier_daemon();
+  // An earlier record may have listed a lost region that this one lacks.
+  void note_lost_record();
   // Release 0.6.0 did not. Its regions count as VMs' if they are there, with a second name or as pmem.
   void tell_vms_apart();
 

@@ -193,16 +193,26 @@ def test_no_host_is_good_after_a_loss_that_its_record_cannot_rule_out(plant: Pla
     wait_for(lambda: hosts_verdict(plant) == "good", 60, "end of the doubt")
 
 
-def test_a_record_that_is_made_anew_lists_a_region_that_is_still_held(plant: Plant, press: Device) -> None:
+@pytest.mark.parametrize("gets_a_lease", [True, False])
+def test_a_record_that_is_made_anew_forgets_no_lost_region(plant: Plant, press: Device,
+                                                           gets_a_lease: bool) -> None:
     lock = plant.regions / "daemon.lock"
     wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    if not gets_a_lease:
+        plant.kill(plant.daemon)
+        os.chown(press.path, 0, DAEMON)
+        press.path.chmod(0o660)
+        start_daemon_that_cannot_search(plant)
+        plant.boot("steady")
     press.path.unlink()
-    wait_for((plant.regions / "without-region").exists, 20, "the daemon to see the loss")
+    wait_for(lambda: press.signal() & VOID, 20, "the daemon to see the loss")
+    time.sleep(0.5)  # And to ask who has it.
     lock.unlink()
     wait_for(lambda: lock.exists() and lock.stat().st_size > BARE_RECORD, 20, "new record")
     plant.kill(plant.daemon)
     start_daemon_that_cannot_search(plant)
-    plant.boot("steady")
+    if gets_a_lease:
+        plant.boot("steady")
     deadline = time.monotonic() + 8  # The daemon takes some seconds to find a guest gone.
     while time.monotonic() < deadline:
         assert hosts_verdict(plant) != "good"
