@@ -241,12 +241,13 @@ void add_outside(std::vector<Stretch>& stretches, const Sighting& sighting) {
   if (kind == Stretch::Kind::kDoubted) stretches.back().counts = {};
 }
 
-void add_roll(std::vector<Stretch>& stretches, const Sighting::Roll& roll) {
+void add_roll(std::vector<Stretch>& stretches, const Sighting::Roll& roll, Nanos booted) {
   if (roll.period.is_empty()) return;
   if (stretches.empty() || stretches.back().tag != roll.guests ||
-      !stretches.back().period.overlaps(roll.period))
+      !stretches.back().period.overlaps(roll.period) || !is_same_pass(stretches.back().offset, booted))
     add_note(stretches, roll.period, Stretch::Kind::kRoll, Reason::kNone, roll.guests);
   stretches.back().period.take_in(roll.period);
+  stretches.back().offset = booted;
 }
 
 std::optional<Stretch> take_look(std::vector<Stretch>& stretches) {
@@ -391,6 +392,8 @@ Sighting Sighting::of(const records::GuestReport& report, const Moment& now, Rea
           now.boot, now.reference ? records::Dated{now.timescale, *now.reference} : records::Dated{}};
 }
 
+bool is_same_pass(Nanos booted, Nanos other) { return std::chrono::abs(booted - other) <= kLeastStep; }
+
 bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& after) {
   const auto gist = [](const Sighting& of) {
     const Counts counts = of.account ? of.account->counts : Counts{};
@@ -405,13 +408,13 @@ bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& a
                       of.roll ? of.roll->guests : 0};
   };
   return gist(before) == gist(one) && gist(one) == gist(after) &&
-         std::chrono::abs(after.boot.utc - before.boot.utc) <= kLeastStep &&
+         is_same_pass(after.boot.utc, before.boot.utc) &&
          (one.outside == Reason::kNone || after.utc - before.utc < kLongestLag) &&
          (!after.roll || after.roll->period.since <= before.utc);
 }
 
 void extend(std::vector<Stretch>& stretches, const Sighting& sighting) {
-  if (sighting.roll) return add_roll(stretches, *sighting.roll);
+  if (sighting.roll) return add_roll(stretches, *sighting.roll, sighting.boot.utc);
   if (sighting.is_arrival) return add_arrival(stretches, sighting);
   std::optional<Stretch> look = take_look(stretches);
   const bool has_passes = is_of_boot(look, sighting.boot);

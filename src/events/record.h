@@ -59,7 +59,7 @@ struct Stretch {
     kLook,  // The last one, which ends the record. `counts.run` and `offset` are its Boot. Its period starts
             // at the first of the looks that have proved nothing, for which `reached` and `tag` give the
             // reference and its timescale.
-    kRoll,
+    kRoll,  // Its `offset` is the date of the host's boot.
     kAway,  // The guest was not on this host, whatever its reports have since told of that time.
   };
 
@@ -116,6 +116,9 @@ struct Sighting {
   bool is_arrival = false;          // Likewise, for a guest whose region was not yet there at `utc`.
   Nanos away_since = Nanos::max();  // At the latest, if nobody saw that guest leave.
 };
+
+// By two dates of the machine's boot.
+[[nodiscard]] bool is_same_pass(Nanos booted, Nanos other);
 
 // Whether a record would be the same without `one`, if it got the two on either side.
 [[nodiscard]] bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& after);

@@ -14,8 +14,10 @@ namespace cotime::events {
 
 [[nodiscard]] std::filesystem::path roll_file(const std::filesystem::path& logs);
 
-// For the roll: so many guests were on the host in some part of that period.
-[[nodiscard]] Sighting roll_call(const Period& period, std::size_t guests);
+// For the roll: so many guests were on the host in some part of that period. The date at which the host
+// `booted` tells the passes of the system clock apart.
+[[nodiscard]] Sighting roll_call(const Period& period, std::size_t guests,
+                                 Nanos booted = utc_now() - read_clock(CLOCK_BOOTTIME));
 
 // No region has come or gone since then, whether or not a daemon ran. Ask after counting them.
 [[nodiscard]] Nanos unchanged_since(const std::filesystem::path& regions);

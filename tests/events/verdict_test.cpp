@@ -50,6 +50,23 @@ TEST(Verdicts, ALineTellsOfWhatItsDropoutLeftUnconfirmedButNotOfAnOldPage) {
   EXPECT_THAT(unaccounted(claims, {1s, 29s}, false), ElementsAre(Period{10s, 20s}));
 }
 
+TEST(Roll, ASecondPassFillsNoGapInTheFirst) {
+  std::vector<Stretch> roll;
+  for (const Sighting& call :
+       {roll_call({0s, 10s}, 1, 0s), roll_call({20s, 30s}, 1, 0s), roll_call({5s, 40s}, 1, -25s)})
+    extend(roll, call);
+  EXPECT_THAT(with_unknown_guests(roll, {{{0s, 50s}}}, {}, {0s, 40s}),
+              ElementsAre(Period{10s + 1ns, 20s - 1ns}));
+}
+
+TEST(Roll, DatesThatWereSkippedAreNoGap) {
+  std::vector<Stretch> roll;
+  for (const Sighting& call :
+       {roll_call({0s, 10s}, 1, 0s), roll_call({30s, 35s}, 1, 20s), roll_call({10s, 40s}, 1, -5s)})
+    extend(roll, call);
+  EXPECT_THAT(with_unknown_guests(roll, {{{0s, 50s}}}, {}, {0s, 40s}), IsEmpty());
+}
+
 TEST(Roll, EveryGuestThatItCountsMustBeInTheLogs) {
   std::vector<Stretch> roll;
   for (const Sighting& call :
