@@ -17,10 +17,11 @@ It looks like a slew if the reference is now steered by more than before: by ove
 **A second fix.** A tester of the first once saw a false bound in a slew towards 0 ppm, in the daemon's first minute. We slewed a stand-in kernel from 30 ppm to 5, 0 and -25, and back. None looks like a slew.
 While the daemon ran, it took the bound away within 12 ms of each change, and no reading was wrong. With the daemon dead at the slew's end, readings were wrong from 62 ms later.
 
-chronyd's answer names the rate that it will keep once it has slewed. So if the two differ within a minute of a breach that moved the rate, the limit now covers that one too. The answer can only widen a bound, so a false one makes none false.
+chronyd's answer names the rate that it will keep once it has slewed. So if the two differ within a minute of a trouble or of the timescale's start, the limit now covers that one too. The answer can only widen a bound, so a false one makes none false.
 With the real chronyd slewing 100 µs away at 25 ppm, and the daemon killed meanwhile, readings had been 92 µs outside their bound in both runs. Now none is.
 At first only an answer from before the trouble's end counted. Its tester showed that chronyd's first slew often begins before its first answer.
-We then heeded the answer with no breach too, for a daemon that starts within a slew. That was undone: a chronyd under `-x` names a rate that it never applies, and its guests were SYNCED for only a third of the time.
+We then heeded the answer with no breach too, for a daemon that starts within a slew. But a chronyd under `-x` names a rate that it never applies, and its guests were SYNCED for only a third of the time.
+So the answer counts only if the reference is steered at all, or its rate has just moved.
 
 | tried before | why it went |
 |---|---|
@@ -30,10 +31,11 @@ We then heeded the answer with no breach too, for a daemon that starts within a 
 
 **What is open.** Where no chronyd has answered that it follows a source, a slew that looks like a time daemon's first correction, or like the end of a slew, is served under the declared limit. Its end is then a second breach, as its start was: readings may be wrong until the daemon next wakes.
 The two give the same looks, and the last row shows the price of taking both for slews. No guest stores either.
-A slew within which the timescale's first daemon starts is served likewise. phc2sys takes no questions, and ptp4l's answers do not name its servo's rate.
+So is one within which the timescale's first daemon starts, if it happens to cancel the correction to 0.5 ppm. phc2sys takes no questions, and ptp4l's answers do not name its servo's rate.
 
 **Cost.** A lasting correction that looks like a slew shortens the margin until it has become the usual rate, and costs one more dropout then. Recovery after any alarm takes one more look, 50 ms.
 chronyd's answer may be half a second old, so a correction of its frequency beyond the limit can cost a second short dropout. In the slew above, the guest was SYNCED for 55% of the first 3 s, and no longer 87%.
+A chronyd under `-x` beside another program that steers costs margin as a lasting correction does. Set `time_source` to pass it over.
 A record from 0.6.0 has the steering in it, so its first guess is off by that much. An agent of 0.6.0 takes up the wider limit, but still saves the slew.
 
 **Test.** tests/utc/test_slews.py and reference_rate_test.cpp, where `GuestsAllowForASlewThatLooksLikeACorrection` is expected to fail.

@@ -14,6 +14,7 @@ constexpr double kWellMeasuredPpm = 0.05;
 // A rate that has lasted less may be one of the slews with which a time daemon starts.
 constexpr Nanos kLastingRate = std::chrono::minutes{1};
 constexpr double kMostCorrectionPpm = 250;  // No sound oscillator needs more.
+constexpr double kRoundingPpm = 0.5;        // An unsteered clock of the kernel is nearer to the raw one.
 
 ReferenceRate::Measured rate_between(const ReferenceRate::Sighting& from, const ReferenceRate::Sighting& to) {
   const double least = real(to.before - from.after) - 2 * kResolutionNs;
@@ -39,10 +40,13 @@ void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool tro
   const bool departs = apart - doubt > 2 * declared_ppm;
   const Nanos kept = left_ - usual_since_;
   const double slew = std::abs(present_.ppm - lasting_ppm);
-  // The answer may come only after the trouble. And a chronyd that steers nothing names a rate too.
-  const bool has_moved = departs || usual_since_ == present_since_;
+  // The answer may come only after the trouble, or the daemon's start. A chronyd that steers nothing names a
+  // rate too.
+  had_trouble_ |= troubled;
+  const bool is_steered = std::abs(present_.ppm) - present_.doubt_ppm > kRoundingPpm || departs ||
+                          (had_trouble_ && usual_since_ == present_since_);
   if (troubled) slew_ppm_ = 0;
-  if (has_moved && (troubled || now - present_since_ < kLastingRate) &&
+  if (is_steered && (troubled || now - present_since_ < kLastingRate) &&
       slew - present_.doubt_ppm > 2 * declared_ppm + slew_ppm_)
     slew_ppm_ = slew + present_.doubt_ppm;
   if (troubled) {

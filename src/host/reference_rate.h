@@ -30,7 +30,12 @@ class ReferenceRate {
 
   ReferenceRate() = default;
   explicit ReferenceRate(const Sighting& first)
-      : base_(first), next_base_(first), last_(first), usual_since_(first.after), left_(first.after) {}
+      : base_(first),
+        next_base_(first),
+        last_(first),
+        usual_since_(first.after),
+        left_(first.after),
+        present_since_(first.after) {}
 
   // While the reference is `troubled`, each rate is measured from the sighting before. `lasting_ppm` is
   // the rate that the time daemon lately meant to keep, or NaN. It can only widen the limit.
@@ -57,6 +62,7 @@ class ReferenceRate {
   Nanos usual_since_{};
   Nanos left_{};  // When the usual rate was last served.
   Nanos present_since_{};
+  bool had_trouble_ = false;
 };
 
 }  // namespace cotime::host

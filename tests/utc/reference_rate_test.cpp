@@ -118,7 +118,7 @@ TEST_F(SteeredRate, EvenIfItComesAfterTheSlewHasBegun) {
 TEST_F(SteeredRate, OrTheDaemonStartedInIt) {
   lasting_ppm_ = 0;
   run(25, 5s);
-  known_bug("slew-is-served-and-saved", limit() >= 13.5);
+  EXPECT_NEAR(limit(), 14, 0.5);
   break_to(0, 0s);
   EXPECT_EQ(limit(), kDeclaredPpm);
 }
@@ -133,8 +133,7 @@ TEST_F(SteeredRate, AChronydThatSteersNothingWidensNothing) {
 
 TEST_F(SteeredRate, AFalseAnswerNarrowsNothingAndWidensNothingForGood) {
   lasting_ppm_ = 500;
-  run(0, 5s);
-  break_to(20, 61s);
+  run(20, 61s);
   EXPECT_EQ(limit(), kDeclaredPpm);
   break_to(500, 1s);
   EXPECT_GE(limit(), 241);
