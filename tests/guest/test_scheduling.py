@@ -120,6 +120,8 @@ def test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms(plant):
     assert sum(unexplained_starts) <= 2
     with unless_time_was_stolen(stolen.frozen_s()):
         assert clean == 7
+    if any(unexplained_starts):  # It takes chance. Rescue.ComesWithinAMarginOf8Ms shows the bug every time.
+        pytest.xfail("known bug: shortest-margins-wait-for-a-gap")
 
 
 @needs_real_time
