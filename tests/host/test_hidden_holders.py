@@ -1,9 +1,11 @@
 """`cotime mark` reaches whoever has a lost region, or fails. It takes no region in use for a lost one."""
 
+import contextlib
 import os
 import shutil
 import subprocess
 import time
+import urllib.request
 from datetime import datetime, timezone
 
 import pytest
@@ -152,8 +154,9 @@ def hosts_verdict(plant: Plant) -> str:
     raise AssertionError("no good moment")
 
 
-def start_daemon_that_cannot_search(plant: Plant) -> None:
+def start_daemon_that_cannot_search(plant: Plant, metrics: str = "off") -> None:
     _, *flags = daemon_command(plant.regions, plant.folder)
+    flags[flags.index("--metrics") + 1] = metrics
     run("chown", "-R", str(DAEMON), plant.folder / "host")
     if not (program := plant.folder / "cotime-host").exists():
         shutil.copy(PREFIX / "bin/cotime-host", program)
@@ -247,6 +250,29 @@ def test_the_doubt_ends_with_the_vm_once_root_asks_for_the_status(plant: Plant, 
         plant.on_host("status")
     with the_bug():
         wait_for(lambda: hosts_verdict(plant) == "good", 30, "end of the doubt")
+
+
+@pytest.mark.parametrize("as_root", [
+    True, pytest.param(False, marks=known_bug("restart-drops-a-lost-vm-from-the-metrics"))])
+def test_a_vm_whose_region_was_deleted_keeps_its_series_through_a_restart(plant: Plant, press: Device,
+                                                                          as_root: bool) -> None:
+    def scrape() -> str:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with contextlib.suppress(OSError), opener.open(f"http://{address}/metrics", timeout=20) as reply:
+            return str(reply.read().decode())
+        return ""
+
+    hold(plant, 0, mapping(press.path))
+    wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
+    press.path.unlink()
+    wait_for(lambda: press.signal() & VOID, 10, "the daemon to see the loss")
+    plant.kill(plant.daemon)
+    address = plant.free_address()
+    plant.start_daemon(address) if as_root else start_daemon_that_cannot_search(plant, address)
+    plant.boot("steady")
+    wait_for(lambda: 'guest="steady"' in scrape(), 20, "series")
+    with the_bug():
+        wait_for(lambda: 'guest="press"' in scrape(), 30 if as_root else 6, "series of the VM")
 
 
 @known_bug("host-is-good-beside-a-vm-with-no-region")

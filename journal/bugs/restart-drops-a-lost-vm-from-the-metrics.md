@@ -1,0 +1,14 @@
+# A restart of the daemon takes a running VM with a deleted region out of the metrics
+
+**Found by** the tester of the operator's tools.
+
+**How it shows.** An emulated VM from `cotime provision` lost its region, and a daemon that is not root was restarted. The VM stayed in HOLDOVER, but had no series any more, so its critical alert would end. Root's `status` and `doctor` still named it.
+
+**Cause.** The new daemon cannot read other users' processes, so it knows only that some VM's region is lost. That reaches the audit, but no metric. A VM that libvirt launched is known by its launch record.
+
+**Open.** To this daemon, a VM that runs on looks just like [one that has ended](ended-vm-keeps-its-host-unknown.md), and the trial with a lease that is recorded there failed.
+So a series for it would also page for a VM that was shut down, until root runs a command. No other fix was built.
+
+**Left to try.** A series and a warning for the doubt itself.
+
+**Test.** `test_a_vm_whose_region_was_deleted_keeps_its_series_through_a_restart` in tests/host/test_hidden_holders.py. Its case with a daemon that is not root is expected to fail.
