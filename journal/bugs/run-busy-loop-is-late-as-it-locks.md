@@ -7,7 +7,7 @@ The report counts them as late. The same happens when it takes a new phase after
 
 **Cause.** The clock steps forward to put its deadlines on ticks. That takes the step out of its spare time, which it earns back at 20 ms in a period.
 
-**Why no fix is possible.** The loop is still at work when the tick before its deadline comes. So it can be on time only at the tick after, when the kernel's clock is past that deadline. That leaves three choices:
+**Open.** The loop is still at work when the tick before its deadline comes. So it can be on time only at the tick after, when the kernel's clock is past that deadline. That leaves three choices:
 
 | choice | what it breaks |
 |---|---|
@@ -16,5 +16,14 @@ The report counts them as late. The same happens when it takes a new phase after
 | **Take the earlier tick** | A few late ticks, once |
 
 Spreading the step over several periods hides the lateness from the program, but those ticks are just as far from the schedule.
+
+A fourth way [was built](../../experiments/run_recovery/hold-back.patch): sleep to the later tick, and leave that sleep out of the clock if nobody has read it meanwhile. With deadlines 50 ms after the ticks:
+
+| program | lateness in ms, today | with the patch |
+|---|---|---|
+| one thread | 30, 10 | none, but its clock has lost 50 ms |
+| a second thread reads the clock | 30, 10 | 80, 60, 40, 20 |
+
+Whether another will read is known only after the sleep, so a program with threads gets later. One with a single thread measures a span as shorter than it was, by up to a period, where today its clock only gains. So the patch was not taken.
 
 **Test.** `test_a_busy_loop_is_on_time_from_its_third_sleep`, in tests/run/test_open_bugs.py, is expected to fail.

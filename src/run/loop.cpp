@@ -147,7 +147,7 @@ bool Loop::pass_to(std::int64_t time) {
 }
 
 // A stall does the same now and then, so it takes three in a short time.
-void Loop::note_return(std::int64_t now, bool regular) {
+void Loop::note_return(std::int64_t now, std::int64_t deadline, bool regular) {
   constexpr int kWeight = 8;
   constexpr int kTooMuch = 3 * kWeight;
   constexpr int kTrial = 3;  // So many equal steps show a faster loop.
@@ -156,6 +156,10 @@ void Loop::note_return(std::int64_t now, bool regular) {
   crowding_ = std::clamp(crowding_ + (crowded ? kWeight : -1), 0, kTooMuch);
   if (2 * work < period_ && std::exchange(doubts_period_, false))
     let_go_ = true, crowding_ = std::max(crowding_, kTrial);
+  // One that counts anew from its late tick has taken the delay for an overrun, and would do so again.
+  const bool begins_again =
+      !regular && !continues_at(deadline) && deadline - period_ >= fired_ && deadline - period_ <= now;
+  if (begins_again && work < delay()) crowding_ = kTooMuch;
   if (crowding_ == 0) let_go_ = false;
   if (crowding_ < kTooMuch) return;
   let_go_ = true;

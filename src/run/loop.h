@@ -47,8 +47,8 @@ class Loop {
   // Counts the ticks that it has skipped before that one. False if it has had that one already.
   bool pass_to(std::int64_t time);
 
-  // Its thread has come back to sleep, for the next period's deadline if it is `regular`.
-  void note_return(std::int64_t now, bool regular);
+  // Its thread has come back to sleep, to a `deadline` that is the next period's if it is `regular`.
+  void note_return(std::int64_t now, std::int64_t deadline, bool regular);
 
   // Its period may be a few of its true ones, between which it has overrun. Its delay would keep it so.
   void doubt_period() { doubts_period_ = true; }

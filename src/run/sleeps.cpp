@@ -70,7 +70,7 @@ class Sleeper {
     const Schedule& schedule = ledger()->schedule;
     const std::int64_t spare = std::exchange(spare_, deadline - now);  // At the sleep before.
     from_reading_ = std::exchange(readings_, clock_readings()) != clock_readings();
-    loop_.note_return(now, rhythm_.repeats_after(loop_.period()));
+    loop_.note_return(now, deadline, rhythm_.repeats_after(loop_.period()));
     if (const auto beat = rhythm_.change(schedule, {loop_.period(), last_tick_}, now)) {
       loop_.start(beat->period, beat->origin);
       const auto [least, most] = std::minmax(spare_, spare);

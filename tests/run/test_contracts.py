@@ -83,6 +83,33 @@ def test_a_second_loop_that_overruns_as_it_starts_regains_its_rate(press):
     report_of(press, SLEEPS, "overruns_as_it_starts", period="50ms")
 
 
+BEGINS_AGAIN_WHEN_LATE = """
+import ctypes, threading, time
+def sleep_to(deadline):
+    ctypes.CDLL(None).clock_nanosleep(1, 1, (ctypes.c_long * 2)(*divmod(deadline, 10**9)), None)
+def servo():
+    for deadline in range(time.monotonic_ns(), 2**62, 10**7):
+        sleep_to(deadline)
+
+threading.Thread(target=servo, daemon=True).start()
+time.sleep(0.3)
+PERIOD, restarts = 100_000_000, 0
+deadline = time.monotonic_ns() - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) % PERIOD + PERIOD // 5
+for _ in range(30):
+    deadline += PERIOD
+    sleep_to(deadline)
+    if time.monotonic_ns() - deadline > PERIOD // 2:
+        deadline, restarts = time.monotonic_ns(), restarts + 1
+print(restarts)
+"""
+
+
+def test_a_second_loop_that_begins_again_when_late_keeps_its_rate(press):
+    """It learns at the first restart. Without that, each third period has one."""
+    command = under_run(press, "--period=10ms", sys.executable, "-c", BEGINS_AGAIN_WHEN_LATE)
+    assert int(run(*command, timeout=60).stdout) < 6
+
+
 def test_a_loop_that_leaves_idling_is_soon_a_fast_one(press):
     loops = report_of(press, SLEEPS, "leaves_idling")["loops"]
     assert [loop["period_ns"] for loop in loops] == [100 * MS, MS]

@@ -1,6 +1,7 @@
 """What `cotime run` still gets wrong."""
 
 import json
+import os
 import subprocess
 import sys
 
@@ -93,3 +94,22 @@ def test_a_loop_that_makes_room_gives_no_faster_one_a_tick_twice(press):
     gained = run(*under_run(press, "--period=1ms", PREFIX / "tests/sleep_cases", "crowded", 1), timeout=60)
     with the_bug():
         assert int(gained.stdout) == 0
+
+
+@known_bug("run-fires-off-phase-as-it-recovers")
+def test_a_loop_fires_on_the_old_phase_or_the_new_as_it_recovers(press):
+    period, leap = 500 * MS, 420 * MS
+    controller = Controller(press, ["--period=500ms"], [f"sleep:{period}"])
+    controller.next_ticks(4, 1, period)
+    for move in range(1, 6):  # The clock may be trusted again just after a tick, with room for the step.
+        press.kill(press.daemon)
+        press.on_host("mark", "press")
+        ticks = controller.ticks[1, period]
+        first = len(ticks)
+        press.start_daemon("off", "--identity", f"host-{move}", env=os.environ | {
+            "OTHER_RAW": f"{move * (10**10 + leap)} 0", "LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+        press.in_guest("press", "wait")
+        controller.next_ticks(2, 1, period)
+        with the_bug():
+            for tick in ticks[first:]:
+                assert min((tick.truth + moves * leap + MS) % period for moves in (move - 1, move)) < 5 * MS
