@@ -1,6 +1,6 @@
 # A second reading of the proofs and attempts
 
-A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. A later reader judged the rows that were new or not accepted, and some that had grown, as of cbff05e4. Each name is a file in [bugs/](bugs).
+A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. A later reader judged the rows that were new or not accepted, and some that had grown, as of 6970f86f. Each name is a file in [bugs/](bugs).
 The verdicts are model-labelled, by readers that wrote none of the code, from those files and the code. Nothing was run for them, so the files' measurements, and what they say of other programs, are taken as given.
 
 A *proof* shows that no fix can be whole without breaking a promise. A *real attempt* was built and run, and leaves room for a better idea. A row is not accepted if a plain case of it has neither.
@@ -77,13 +77,14 @@ A handle that can see nothing has only its memory, which is the same as in a pla
 **lent-region-can-be-reopened.** Lending nothing to the owner's user was built, and would have taken the clock from ordinary containers. That an owner cannot be kept out in another way is sound.
 
 **system-clock-lags-a-slew-of-the-host.** Four rates of feed were measured, and a faster one was kept. For fast slews it is also proved, since the error is the change times the delay.
+It begins at about 4 ppm, which is within what the promises assume. Three values of `maxsamples` were run for that, and none held 1 µs.
 
 **fed-guest-leaps-apart-from-its-host.** Three patches were run. One loses the TAI offset. One sets it, against the promise to set no system clock, and still misses a step 6 s before midnight. The third changes nothing where the time zone files are up to date.
 
 **member-reads-below-an-observer.** The trail closed the common case. For a counter that goes back it is proved, as for jump-back-without-a-date. Left to try for containers: the agent lends a trail with the region.
+That does not cover trails that have gone with their last holder: see below.
 
 **slew-is-served-and-saved.** Three other rules were built. The one that covered these slews cost a minute of SYNCED at a plain boot. Asking chronyd was then built and kept. With no answer, a slew and a correction do give the same looks.
-That is not accepted for a daemon that starts within a slew: see below.
 
 **stamps-lose-their-bound-before-a-handover.** Confirmed stamps now outlast each single loss. For the rest it is proved where a marker may have been lost. Under a running agent it is a choice not to make a conversion wait for the handover.
 
@@ -152,24 +153,22 @@ A quicker first rescue was built for the margin of 17 ms, and left as many lapse
 
 **turns-tip-the-kernels-throttle.** An allowance for the daemon's turns was built. It ended the stops at 94%, but had 4 against 1 at 90% and 8 kHz. That is a real attempt, though unfinished. Left to do: trace those, and run it on full hosts.
 
-**observers-cycle-forgets-its-ticks.** Remembering the last epoch's tick was built. It ended the doubled deadlines, but counted 496 ticks too many. Left to try: one last tick through a private epoch.
+**fed-clock-stays-set-back.** Three cures were run beside the real chronyd. Two shortened the wrong time, but neither held 3 s, and both need root in each guest. The watcher was slowed by other load, so a quicker one may do.
+
+**run-busy-loop-is-late-as-it-locks.** Taking the later tick was built. It cured one thread, whose clock then lost time, and made a program with two later.
+
+**run-fires-off-phase-as-it-recovers.** Putting the step off was built. It cured the sleep but not the polled timer, and cost trusted ticks. Left to try: put it off only if it is longer than what is left.
+
+**status-hides-a-stranded-handle.** The widest bound now tells of it. For the status, an idle handle does look like a stranded one. Nothing was built for a lasting alert. Left to try: a series of its own.
+
+**restart-drops-a-lost-vm-from-the-metrics.** It rests on the failed lease of ended-vm-keeps-its-host-unknown, since this daemon cannot tell such a VM from one that has ended. Nothing more was built. Left to try: a series for the doubt.
 
 ## Not accepted
 
-**fed-clock-stays-set-back.** The proof shows only that samples cannot wake chronyd. The promise is that cotime sets no system clock, and to send nothing but samples is a choice. No cure was built.
-Left to try: when the clock is set back, a unit restarts chronyd, or prompts it through its command socket.
-
-**run-busy-loop-is-late-as-it-locks.** The proof rules out the later tick because some thread would see the clock stand. In a run with one thread, which is asleep just then, none can. The clock already leaves the host's rate to step forward. Nothing was built.
-Left to try: take the later tick, and leave the extra sleep out of the clock, if no other thread has read it meanwhile.
-
 **region-that-is-put-back-is-found-wrong.** Its patch gave the right answer in 10 guests of 10, and was left out because it has not been tried in a VM. That attempt has not failed. Left to do: try it there.
-
-**lost-page-parts-later-epochs.** Nothing was built, and its file names a cure: a copy of the ledger in the ceiling.
-
-**run-early-overruns-halve-a-loop.** Its file has neither an attempt nor a proof.
-
-**slew-is-served-and-saved, for a daemon that starts within a slew.** The fix worked, and was taken back because it cost SYNCED beside a chronyd that steers nothing. A true bound comes before that.
 
 **audit-misses-a-late-follower, where `name` changes with `clock`.** The state folder is kept and notes this boot, so it is no first launch in every file. Nothing was built.
 
 **host-is-good-beside-a-vm-with-no-region, where `regions` changes.** The state folder is kept, and the daemon doubts at first. Nothing was built. Left to try: it notes its last folder there, and the search looks for that folder's regions too.
+
+**member-reads-below-an-observer, once every holder of the trails has ended.** The two histories are the same only because the trails are removed. That lasting ones would leak is argued, and nothing was built. Left to try: the next agent takes over the last one's.

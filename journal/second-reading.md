@@ -219,3 +219,14 @@ From eba8da39 to cbff05e4, it read each commit's changes to existing files of `t
 | The dense boot goes on to 512 guests if 40 boots of 64 are in time | Accepted. But a fix for 64 would now go unnoticed |
 | Two live tests wait up to 20 s for a held-up agent's report | Accepted. They wait for a report, not for the answer that they want |
 | 0.6.0's time fills no gap in the roll | Stricter |
+
+From cbff05e4 to 6970f86f, it read the net change to the same files.
+
+| change | verdict |
+|---|---|
+| `SteeredRate.OrTheDaemonStartedInIt` must pass again, and the test of a false answer has its old steps | That cures the objection |
+| The sampler ends as an expected failure after a dropout at a start that no stall explains | That cures the objection as far as a test can. The bug is open, and three such starts fail it |
+| The README puts a fed clock's lag at over 4 ppm | The README is now right, and the promise of 10 ppm is broken. Still no test holds a gentle slew to 1 µs |
+| The marks are off for an observer's cycle, a lost page's epochs and a halved loop | Stricter. The loop has 100 rounds, not 10, but needs eight single steps in a row, not one |
+| The test of a clock that is set back takes no wrong comparison for a quick step | Accepted. The marked step of 6 s still shows that the clock was set |
+| A rescue's test waits for its thread's start. That of a record made anew waits for the void, and has a second case | Accepted. Their claims and limits are the same |
