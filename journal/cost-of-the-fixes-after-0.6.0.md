@@ -59,4 +59,10 @@ The same runs were made of 43ad7caf. Again no guest dropped out. The worst true 
 [Own oscillators that keep their rate](bugs/own-oscillator-is-wrong-for-longer.md) take up to three times the CPU. Two boots missed the 3 s, in the noisiest run and on loads that are [known to miss it](bugs/busy-guests-beside-heavy-real-time-loops.md); 0.6.0 missed none here.
 Reads pay for [the exact last reading](bugs/jump-back-without-a-date.md), which all members of a guest write.
 
-Fixes that came after 43ad7caf are not in these figures.
+Fixes that came after 43ad7caf are not in those figures.
+
+## At the release
+
+[Performance](../docs/performance.md) has the same comparison for f86e0b61, and for 256 and 1,024 guests at b4152ea6. The fixes since 43ad7caf added no cost that three runs can tell.
+The denser hosts show one that the earlier series did not try: 1,024 own oscillators on 8 cores boot in 3.04, 4.38 and 2.64 s, where 0.6.0 took 1.92, 2.13 and 2.12. We take it for their full rate of rounds, which nearly doubles the CPU there, but did not measure that alone.
+Beside staggered loops, a controller is held up for over 50 µs nearly twice as often.

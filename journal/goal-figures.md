@@ -924,3 +924,71 @@ A read at 1 kHz took 70, 70 and 80 ns. At 50 kHz it took 50 ns in every run, as 
 | | now | **3.26** (**3.20** to **3.57**) | 1.61 (1.59 to 1.75) | 2.03 (1.82 to 2.22) | 312 (309 to 365) | 189 (183 to 191) |
 | 24 on an idle host | 0.5.0 | | | | 80 (78 to 83) | **5.0** (4.9 to 5.1) |
 | | now | | | | 78 (77 to 84) | **5.7** (5.4 to 6.0) |
+
+## The medians at 3ea7571
+
+A cell has the median of the runs and their range, with misses in bold. A *floor* is the best that an earlier trial reached, or what the bare machine needs. A *bare* host gives the daemon neither weight nor priority.
+
+| goal | target | floor | 0.6.0, shared | 0.5.0, shared | 0.6.0, own | 0.5.0, own |
+|---|---|---|---|---|---|---|
+| runs with a dropout: 512 guests on 32 cores | 0 | | 0 of 6 | 0 of 6 | 0 of 6 | |
+| ... loops | 0 | | 0 of 9 | **3** of 9 | 0 of 9 | **5** of 9 |
+| ... 128 on 2 | 0 | | 0 of 3 | 0 of 3 | 0 of 3 | **1** of 3 |
+| ... 24 on 8 | 0 | | 0 of 3 | 0 of 3 | 0 of 3 | 0 of 3 |
+| ... 24 on 8, for 5 minutes in all | 0 | | 0 of 3 | | 0 of 3 | |
+| ... 24 on 4 and on 2, for 10 minutes each | 0 | | 0 of 12 | | 0 of 12 | |
+| ... 256 on 4, bare or not | 0 | | 0 of 6 | 0 of 6 | 0 of 6 | **1** of 6 |
+| ... 1,024 on 8 | 0 | | 0 of 3 | **1** of 3 | 0 of 3 | **2** of 3 |
+| ... 1,024 on 4 | 0 | | 0 of 3 | **3** of 3 | **3** of 3 | **3** of 3 |
+| 512 on 32: boot, s | 1 | | 0.55 (0.51 to 0.61) | **1.48** (**1.39** to **1.80**) | 0.52 (0.48 to 0.55) | |
+| ... pause | 0.3 | | 0.26 (0.20 to 0.29) | **0.83** (**0.78** to **1.05**) | 0.25 (0.20 to **0.44**) | |
+| ... restart | 0.3 | | 0.29 (0.22 to **0.44**) | **1.02** (**0.85** to **1.22**) | **0.36** (0.24 to **0.47**) | |
+| ... CPU, % | | | 158 (147 to 178) | 176 (161 to 182) | 246 (211 to 269) | |
+| 24 on 8: boot, s | 0.15 | | **0.19** (**0.17** to **0.19**) | **0.35** (**0.30** to **0.38**) | **0.18** (**0.17** to **0.22**) | **0.44** (**0.24** to **0.48**) |
+| ... pause | 0.1 | 0.08 | **0.14** (**0.13** to **0.14**) | **0.20** (**0.19** to **0.20**) | **0.15** (**0.12** to **0.17**) | **0.19** (**0.18** to **0.20**) |
+| ... restart | 0.1 | 0.08 | **0.16** | **0.22** (**0.22** to **0.23**) | **0.16** | **0.22** (**0.21** to **0.28**) |
+| ... CPU, % | 7.5 | 5 | **7.8** (**7.7** to **8.0**) | 7.1 (6.9 to **7.9**) | 24.1 (23.1 to 25.5) | 26.0 (25.4 to 27.2) |
+| 256 on 4: boot, s | 0.5 | | **0.90** (**0.89** to **1.08**) | **1.50** (**1.40** to **1.54**) | **1.10** (**0.97** to **1.16**) | **1.63** (**1.36** to **1.77**) |
+| ... pause | 0.25 | 0.15 | **0.26** (0.24 to **0.31**) | **0.46** (**0.45** to **0.48**) | 0.24 (0.19 to **0.26**) | **0.51** (**0.41** to **0.56**) |
+| ... restart | 0.25 | 0.15 | **0.26** (**0.253** to **0.31**) | **0.55** (**0.48** to **0.57**) | **0.32** (**0.28** to **0.42**) | **0.58** (**0.52** to **0.72**) |
+| ... CPU, % | 25 | 18 | **41** (**38** to **50**) | **52** (**49** to **60**) | 133 (120 to 146) | 145 (127 to 154) |
+| 1,024 on 8: boot, s | 1.2 | | **1.91** (**1.64** to **2.25**) | **3.51** (**3.08** to **3.82**) | **2.33** (**2.18** to **2.60**) | **4.23** (**3.88** to **4.88**) |
+| ... pause | 0.45 | 0.15 | **0.52** (0.45 to **0.67**) | **1.17** (**0.90** to **over 8**) | **0.48** (0.44 to **0.70**) | **1.06** (**0.89** to **1.30**) |
+| ... restart | 0.45 | 0.15 | **0.56** (**0.53** to **0.83**) | **1.58** (**1.25** to **over 8**) | **0.75** (**0.56** to **0.83**) | **1.24** (**0.99** to **1.25**) |
+| ... CPU, % | 65 | 40 | **137** (**132** to **172**) | **149** (**137** to **172**) | 243 (234 to 288) | 326 (296 to 354) |
+| 256 on 4, bare: boot, s | 1.5 | | **1.63** (**1.60** to **1.80**) | **2.25** (**1.88** to **2.94**) | 1.30 (1.26 to **2.36**) | **2.77** (**1.81** to **2.95**) |
+| ... pause | 1.5 | | 0.81 (0.68 to 1.29) | 1.16 (1.01 to 1.31) | 0.98 (0.55 to 1.26) | 1.18 (0.95 to 1.25) |
+| ... restart | 1.5 | | 1.11 (1.01 to 1.38) | 1.16 (1.11 to 1.23) | 0.98 (0.98 to 1.24) | 1.19 (0.82 to 1.36) |
+| 1,024 on 4: boot, s | 3 | | **4.22** (**4.20** to **4.74**) | **over 8** | **5.18** (**4.59** to **over 8**) | **over 8** |
+| ... pause | 3 | | 1.22 (1.00 to 1.57) | **over 8** | 2.25 (1.27 to 2.32) | **over 8** |
+| ... restart | 3 | | 1.09 (1.04 to 1.29) | **over 8** | 1.56 (1.06 to 1.66) | **over 8** |
+| loops: the slowest of those three, s | 3 | | 1.14 (0.66 to 2.11) | 2.32 (1.58 to **7.25**) | 0.98 (0.69 to 3.00) | 2.70 (2.13 to **over 8**) |
+| worst error on a full host, ns | 500 | | 157 (88 to 461) | 273 (90 to **658**) | 158 (100 to 332) | 352 (106 to **580**) |
+| ferrowind: p99 error, ns | 100 | 50 to 60 | **105** (**103** to **111**) | **105** (**105** to **107**) | **103** (97 to **105**) | **121** (**117** to **143**) |
+| ... worst | 250 | 120 to 130 | 189 (168 to 191) | 179 (173 to 180) | 211 (201 to 224) | **255** (235 to **288**) |
+| the median agent of an idle host: bound, ns | 120 | 93 | 61 (60 to 62) | 97 (90 to 98) | 77 (66 to 80) | 116 (115 to 118) |
+| ... CPU to start, ms | 4 | | **11.5** (**11.2** to **12.1**) | **17.6** (**16.8** to **17.9**) | **11.1** (**11.1** to **11.7**) | **16.9** (**15.8** to **17.9**) |
+| ... memory, MB | 1.5 | | 1.0 | **2.5** | 1.0 | **2.6** |
+| ... threads | 4 | | **6** | **10** | **6** | **10** |
+| a read, over `clock_gettime`: 1 thread | 1.25 | 0.76 | 1.19 (1.17 to 1.25) | **1.75** (**1.53** to **1.86**) | | |
+| ... 16 on a handle | 1.25 | 0.76 | 1.25 (1.25 to **1.26**) | **40** (**39** to **40**) | | |
+| ... with UTC, 1 thread | 1.7 | | 1.66 (1.64 to **1.79**) | **7.62** (**5.78** to **8.07**) | | |
+| ... with UTC, 16 | 1.7 | | **1.75** (**1.75** to **1.81**) | **92** (**90** to **93**) | | |
+
+With 1,024 own oscillators on 4 cores, the worst guest left SYNCED once, for 0.4 to 1.6 s. In five of 0.5.0's runs with a dropout on own oscillators, a busy disk delayed the daemon's restart.
+Beside 64 boots a second, the 512 missed the target for a restart in five runs of six.
+On another VM, the long runs of 24 on 8 met their CPU target, with 6.4 to 7.1%. There ferrowind's worst error, with own oscillators on both paths, was **261** to **299** ns.
+
+| | target | 0.6.0 | 0.5.0 |
+|---|---|---|---|
+| hold-ups over 50 µs, each second: staggered | 0 | **14** (**5** to **32**) | **16** (**9** to **23**) |
+| ... drawn | 0 | **75** (**32** to **99**) | **4** (**3** to **9**) |
+| ... busy guests | 0 | **14** (**9** to **29**) | **22** (**16** to **25**) |
+| the median of those over 10 µs, µs | | 34 (32 to 42) | 28 (20 to 35) |
+| the longest, ms | 0.05 | **23** (**8** to **50**) | **28** (**3** to **40**) |
+
+| miss | what limits it |
+|---|---|
+| Dropouts of 1,024 on 4 | With 256 guests to a core, [a millisecond of work costs 300 ms of waiting](dense-boot.md), and an own oscillator's margin is under 2 s. That was traced in other runs than these |
+| An agent's threads | Both [ways to merge two](crowds-boot.md#what-it-came-to) would weaken the rescue of a starved agent |
+| A read with UTC | The translation is [about 100 instructions](read-cost.md#utc-beside-a-busy-hardware-thread). They probably cost more where two threads share a physical core |
