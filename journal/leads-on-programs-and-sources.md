@@ -18,7 +18,7 @@ The testers of 0.6.0 left suspicions that they had no time for. This is what cam
 | A closed timer still limits the others' lead | Now for 100 ms |
 | The timer's mutex inherits no priority | Fixed, with the old reads |
 | No new edge after `-EINTR` | Shown and fixed: `CycleInALoop.GivesANewEdgeAfterASignal` |
-| An observer's `missed` leaves out a pause | Shown. [Open](bugs/observers-cycle-forgets-its-ticks.md), after an attempt |
+| An observer's `missed` leaves out a pause | Shown, and [fixed](bugs/observers-cycle-forgets-its-ticks.md) |
 
 ## Time sources
 

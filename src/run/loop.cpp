@@ -154,12 +154,16 @@ void Loop::note_return(std::int64_t now, std::int64_t deadline, bool regular) {
   const std::int64_t work = now - fired_;
   const bool crowded = work < period_ && work + delay_ > period_ && (let_go_ || !regular);
   crowding_ = std::clamp(crowding_ + (crowded ? kWeight : -1), 0, kTooMuch);
-  if (2 * work < period_ && std::exchange(doubts_period_, false))
-    let_go_ = true, crowding_ = std::max(crowding_, kTrial);
-  // One that counts anew from its late tick has taken the delay for an overrun, and would do so again.
+  on_trial_ = std::max(on_trial_ - 1, 0);
+  if (trials_left_ != 0 && 2 * work < period_ && continues_at(deadline)) {
+    const bool confirmed = deadline - fired_ >= period_;  // Only a firing with no delay can do that.
+    trials_left_ = confirmed ? 0 : trials_left_ - 1;
+    on_trial_ = confirmed ? 0 : kTrial;
+  }
+  // One that counts anew from its first tick has taken the delay for an overrun, and would do so again.
   const bool begins_again =
       !regular && !continues_at(deadline) && deadline - period_ >= fired_ && deadline - period_ <= now;
-  if (begins_again && work < delay()) crowding_ = kTooMuch;
+  if (begins_again && fired_ - origin_ < 3 * period_ && work < delay()) crowding_ = kTooMuch;
   if (crowding_ == 0) let_go_ = false;
   if (crowding_ < kTooMuch) return;
   let_go_ = true;

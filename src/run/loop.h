@@ -36,7 +36,7 @@ class Loop {
   [[nodiscard]] std::int64_t fired() const { return fired_; }
 
   // From its deadlines to their ticks.
-  [[nodiscard]] std::int64_t delay() const { return let_go_ ? 0 : delay_; }
+  [[nodiscard]] std::int64_t delay() const { return let_go_ || on_trial_ != 0 ? 0 : delay_; }
 
   // For the fix that it has just followed.
   [[nodiscard]] Aim aim_at(std::int64_t deadline, const Fix& fix) const;
@@ -51,7 +51,7 @@ class Loop {
   void note_return(std::int64_t now, std::int64_t deadline, bool regular);
 
   // Its period may be a few of its true ones, between which it has overrun. Its delay would keep it so.
-  void doubt_period() { doubts_period_ = true; }
+  void doubt_period() { trials_left_ = 3; }
 
   void count_off_schedule() const;
 
@@ -81,7 +81,10 @@ class Loop {
   bool wants_room_ = false;
   bool has_made_room_ = false;
   bool let_go_ = false;
-  bool doubts_period_ = false;
+
+  // When a loop of doubtful period has time to spare, it fires at its deadlines for a trial.
+  int trials_left_ = 0;
+  int on_trial_ = 0;  // For so many more sleeps.
 };
 
 }  // namespace cotime::run

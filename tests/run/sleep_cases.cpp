@@ -4,6 +4,7 @@
 #include <semaphore.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <csetjmp>
 #include <thread>
 #include <vector>
@@ -190,19 +191,39 @@ void busy_from_the_start() {
   }
 }
 
-// It skips a deadline in each of its first two rounds. The others are 40 ms after the ticks of
-// twice its period.
+// It skips a deadline in each round that is an argument. The others are 40 ms after the ticks of twice its
+// period.
 void overruns_as_it_starts() {
   loop_beside(now(), 10ms);
   Nanos deadline = time_with_phase(100ms, 40ms);
   for (int round = 0, unbroken = 0; unbroken < 8; ++round) {
     require(round < 100, "a loop runs at half its rate");
     sleep_to(deadline);
-    if (round < 2) std::this_thread::sleep_for(55ms);
+    if (std::ranges::count(arguments, std::to_string(round)) != 0) std::this_thread::sleep_for(55ms);
     const std::int64_t steps = (now() - deadline) / 50ms + 1;
     unbroken = steps == 1 ? unbroken + 1 : 0;
     deadline += steps * 50ms;
   }
+}
+
+// Its tick is 80 ms after its deadline, and it never skips.
+void heavy_but_once() {
+  loop_beside(now(), 10ms);
+  Nanos deadline = time_with_phase(100ms, 20ms);
+  Nanos before{};
+  for (int tick = 0; tick < 12; ++tick, deadline += 100ms) {
+    sleep_to(deadline);
+    if (tick == 3) before = lead();
+    if (tick != 4) std::this_thread::sleep_for(55ms);
+  }
+  require(lead() - before < 5ms, "a light tick stepped the clock");
+}
+
+void counts_anew_for_a_move() {
+  loop_beside(now(), 10ms);
+  Nanos deadline = time_with_phase(100ms, 20ms);
+  loop(deadline, 100ms, 5);
+  loop(deadline = now(), 100ms, 6);
 }
 
 // As a stepper does on its ramp.
@@ -365,6 +386,8 @@ int main(int argc, char** argv) {
                    {"pulses", pulses},
                    {"speeds_up", speeds_up},
                    {"overruns_as_it_starts", overruns_as_it_starts},
+                   {"heavy_but_once", heavy_but_once},
+                   {"counts_anew_for_a_move", counts_anew_for_a_move},
                    {"busy_from_the_start", busy_from_the_start},
                    {"jumps_out", jumps_out},
                    {"restarts_beside_chores", restarts_beside_chores},

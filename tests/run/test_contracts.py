@@ -31,7 +31,7 @@ def start_locked(plant, *words):
 @pytest.mark.parametrize("case", ["same_deadlines", "begins_again", "begins_again_beside_its_like", "stages",
                                   "executes", "little_to_spare", "fast_after_slow", "crowded 20", "crowded 1",
                                   "pulses sleep", "restarts_beside_chores", "speeds_up",
-                                  "jumps_out",
+                                  "jumps_out", "heavy_but_once",
                                   "starts_beside_a_follower_with_no_slack"])
 def test_loops_that_sleep(press, case):
     assert report_of(press, SLEEPS, *case.split())["loops"]
@@ -79,8 +79,9 @@ def test_trains_of_a_faster_loop_leave_the_clock_to_the_loop_that_was_named(pres
     assert report_of(press, SLEEPS, case, period="100ms")["loops"]
 
 
-def test_a_second_loop_that_overruns_as_it_starts_regains_its_rate(press):
-    report_of(press, SLEEPS, "overruns_as_it_starts", period="50ms")
+@pytest.mark.parametrize("rounds", [[0, 1], [0, 1, 3, 4]], ids=["at first", "again in its trial"])
+def test_a_second_loop_that_overruns_as_it_starts_regains_its_rate(press, rounds):
+    report_of(press, SLEEPS, "overruns_as_it_starts", *rounds, period="50ms")
 
 
 BEGINS_AGAIN_WHEN_LATE = """
@@ -105,9 +106,14 @@ print(restarts)
 
 
 def test_a_second_loop_that_begins_again_when_late_keeps_its_rate(press):
-    """It learns at the first restart. Without that, each third period has one."""
+    """It learns at the first restart. Without that, about each fourth period has one."""
     command = under_run(press, "--period=10ms", sys.executable, "-c", BEGINS_AGAIN_WHEN_LATE)
     assert int(run(*command, timeout=60).stdout) < 6
+
+
+def test_a_second_loop_that_counts_anew_for_a_move_is_soon_on_its_ticks_again(press):
+    _, slow = report_of(press, SLEEPS, "counts_anew_for_a_move")["loops"]
+    assert slow["off_schedule"] < 4
 
 
 def test_a_loop_that_leaves_idling_is_soon_a_fast_one(press):
@@ -199,11 +205,11 @@ mount --bind /dev/null "$0" && mount --bind -o ro "$0.ceiling" "$0.ceiling" &&
 mount --bind "$1" "$0.markers" && exec "$2" -c "$3" "$0"
 """
 LONGEST_PERIOD = """
-import ctypes, os, sys, time
+import ctypes, os, select, sys, time
 libc, fired = ctypes.CDLL(None), [time.monotonic_ns()]
 assert libc.umount(os.fsencode(sys.argv[1])) == 0
-for deadline in range(fired[0], fired[0] + 10**9, 10**6):
-    libc.clock_nanosleep(1, 1, (ctypes.c_long * 2)(*divmod(deadline, 10**9)), None)
+while not select.select([0], [], [], 0)[0]:
+    libc.clock_nanosleep(1, 1, (ctypes.c_long * 2)(*divmod(fired[0] + len(fired) * 10**6, 10**9)), None)
     fired.append(time.monotonic_ns())
 print(max(later - sooner for sooner, later in zip(fired, fired[1:])))
 """
@@ -212,11 +218,11 @@ print(max(later - sooner for sooner, later in zip(fired, fired[1:])))
 def test_a_loop_does_not_wait_for_an_agent_as_it_opens_the_clock(press):
     deaf = press.clock("deaf")
     with socket.create_server(str(deaf), family=socket.AF_UNIX) as agent:
-        longest = run(*under_run(press, "--period=1ms", "unshare", "--map-root-user", "--mount", "sh", "-c",
-                                 WITH_A_DEAF_AGENT, press.clock("press"), deaf, sys.executable,
-                                 LONGEST_PERIOD), timeout=60).stdout
-        assert select.select([agent], [], [], 0)[0], "it has not asked"
-    assert int(longest) < 490 * MS
+        command = under_run(press, "--period=1ms", "unshare", "--map-root-user", "--mount", "sh", "-c",
+                            WITH_A_DEAF_AGENT, press.clock("press"), deaf, sys.executable, LONGEST_PERIOD)
+        process = press.start(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert select.select([agent], [], [], 60)[0], "it has not asked"
+        assert int(process.communicate(timeout=60)[0]) < 490 * MS
 
 
 WITH_ANOTHER_RELEASES_LEDGER = """
