@@ -16,3 +16,6 @@ If the page and the state folder are both lost with no agent running, no record 
 **With page, region and state folder all lost,** the tester of recorded histories got SYNCED readings that were 2.2 µs wrong. A missing note was taken for good news.
 Now an agent that finds a trace of an earlier clock, of which neither the region nor `last-page` knows, counts the shared oscillator as refuted. It must ask before it writes `last-page` itself, which our first version got wrong. A running agent also writes a deleted note again.
 That costs such a guest its long holdover until it reboots. If the ceiling is lost too, [nothing tells that from a boot](first-epoch-is-used-again.md). The same test has both cases.
+
+**Just after the refutation,** CI once lost it with page and region. Two agents had lived for 0.3 s and 0.07 s since, and the next found no note on the disk. That note is written in the background, and an attempt that fails or must wait is made again only at the next tick, up to 0.9 s later.
+So each publication now leaves the failures [in the ceiling's file](lost-page-parts-later-epochs.md) too. `test_a_refutation_outlasts_page_and_region_before_it_is_on_the_disk` forces that.

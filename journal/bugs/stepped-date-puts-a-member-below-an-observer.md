@@ -11,6 +11,7 @@ The gap was the time since the agent's death, 0.3 to 0.8 s. It showed with the d
 The same runs then put the member 2 to 47 µs above the observer.
 
 **Cost.** In those two states a date no longer protects against a false trail, as with [no date](undated-leap-takes-twice-its-length.md). Asking the trails at every marker on such a reference would have spread that to plain use.
+After such a mark, as after any alarm, `cotime status` on the host cannot say how overdue the agent is until a daemon is back.
 
 **Left.** A daemon that is hung, or has yet to see the step, raises no alarm. That case, and a program with no trail, are as [a marker with no date](member-reads-below-an-observer.md) and no trail.
 

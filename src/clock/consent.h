@@ -39,8 +39,8 @@ struct EpochNote {
   friend bool operator==(const EpochNote&, const EpochNote&) = default;
 };
 
-// The timescales whose own ids the clock has had as epochs, in the agent's own format.
-using UsedEpochs = std::array<std::uint64_t, 65>;
+// What the agent must not forget with its page, in a format of its own. Zeros say nothing.
+using Keepsake = std::array<std::uint64_t, 96>;
 
 // The agent's parts of the two files.
 struct AgentArea {
@@ -52,8 +52,18 @@ struct AgentArea {
 static_assert(sizeof(AgentArea) == sizeof(Page::agent_area));
 
 struct CeilingArea {
+  struct Kept {
+    std::uint64_t generation = 0;
+    Keepsake keepsake{};
+  };
+
   transport::Checksummed<EpochNote> note;
-  transport::Checksummed<UsedEpochs> used_epochs;  // Written before the note, so it is never the older.
+  transport::Checksummed<Kept> kept;  // It is written before the note, but not by release 0.6.0.
+
+  [[nodiscard]] Keepsake keepsake_for(const EpochNote& noted) const {
+    const Kept last = kept.read().value_or(Kept{});
+    return last.generation - noted.generation <= 1 ? last.keepsake : Keepsake{};
+  }
 
   [[nodiscard]] static CeilingArea& of(CeilingFile& file) {
     return *reinterpret_cast<CeilingArea*>(&file.agent_area);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdlib>
+#include <cstring>
 #include <utility>
 
 #include "base/random.h"
@@ -35,6 +36,23 @@ std::optional<records::GuestReport> earlier_counts(const Link& link, const clock
   const auto boot = EvidenceKeeper::recall_boot(EvidenceKeeper::Area(writer.agent_area()));
   const bool ours = writer.inherited().ceiling != Status::kUnsynced && torn.first_agent_id == boot;
   return ours ? std::optional{torn} : std::nullopt;
+}
+
+clock::Keepsake keepsake_of(const sync::Memory& memory) {
+  static_assert(sizeof memory <= sizeof(clock::Keepsake));
+  clock::Keepsake keepsake{};
+  std::memcpy(keepsake.data(), &memory, sizeof memory);
+  return keepsake;
+}
+
+// The notes in the region and on the disk come later than the ceiling's. The frequency is measured again.
+sync::Memory memory_without_page(const Options& options, transport::GuestRegion& region,
+                                 const clock::Publisher& writer) {
+  sync::Memory left;
+  std::memcpy(static_cast<void*>(&left), writer.left_keepsake().data(), sizeof left);
+  if (left.failures.all == sync::Failures{})
+    left.failures = noted_failures(options, region, writer.former_boot(), writer.has_lost_its_notes());
+  return {.failures = left.failures, .epochs = left.epochs};
 }
 
 // An agent of release 0.5.0 leaves a consent lying for a while after it has used it, in the region and on its
@@ -78,10 +96,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publ
   const EvidenceKeeper::Area area(writer.agent_area());
   const std::optional<sync::Evidence> kept = keeper_.recall(area);
   std::optional<sync::Memory> memory = keeper_.recall_memory(area);
-  if (!memory && !kept && writer.had_earlier_page())
-    memory = {
-        .failures = noted_failures(options, *region_, writer.former_boot(), writer.has_lost_its_notes()),
-        .epochs = std::bit_cast<sync::EpochLedger>(writer.left_epochs())};
+  if (!memory && !kept && writer.had_earlier_page()) memory = memory_without_page(options, *region_, writer);
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
   take_over_consent(*region_, writer);
   if (const auto earlier = earlier_report(*link_, writer);
@@ -149,8 +164,7 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   keeper_.keep(area, machine_.synchronizer().evidence());
   clock::ClockModel model = *publish.model;
   writer_.permit(consents_.apply(writer_.note().consent, before, model));
-  circumstances_.dropped =
-      !writer_.publish(model, std::bit_cast<clock::UsedEpochs>(machine_.synchronizer().memory().epochs));
+  circumstances_.dropped = !writer_.publish(model, keepsake_of(machine_.synchronizer().memory()));
   if (writer_.note().epoch != before.epoch) machine_.synchronizer().end_consent();
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);

@@ -32,7 +32,7 @@ struct Reach {
   std::uint64_t timescale = 0;
   bool consented = false;  // Its page, of the earlier layout, holds a consent.
   std::optional<EarlierCourse> course;
-  UsedEpochs used_epochs{};  // Only a ceiling has them.
+  Keepsake keepsake{};  // Only a ceiling has one.
 };
 
 // Takes the bound from that page's readers for good. Empty unless it is such a page, has the boot and the

@@ -252,7 +252,7 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   return Reach{.time = *time,
                .epoch = note.epoch,
                .timescale = note.timescale,
-               .used_epochs = CeilingArea::of(named).used_epochs.read().value_or(UsedEpochs{})};
+               .keepsake = CeilingArea::of(named).keepsake_for(note)};
 }
 
 std::uint64_t PageOwner::token() const {

@@ -31,6 +31,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     inherited_ = writer_->current();
     const auto note = note_in(found.files->page, found.files->ceiling_file);
     if (note && owner_.is_of_this_boot(note->boot) && note->epoch == epoch_of(writer_->entry())) adopt(*note);
+    keepsake_ = CeilingArea::of(found.files->ceiling_file).keepsake_for(note_);
   }
   if (found.files && found.has_ceiling && !writer_->lost()) {
     owner_.resume(*found.files);
@@ -79,7 +80,7 @@ void Publisher::replace(PageOwner::Found& found) {
   }
   inherited_ = {};
   adopt(note);
-  if (reach) used_epochs_ = left_epochs_ = reach->used_epochs;
+  keepsake_ = left_keepsake_ = reach ? reach->keepsake : Keepsake{};
   if (reach && reach->consented) earlier_consent_ = reach->epoch;
   const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
   const bool recalled = look_back(*next, reach || found.is_trace || destroyed, is_watched);
@@ -281,7 +282,7 @@ void Publisher::keep_note() {
   note_.generation = entry.terms.generation;
   note_.timescale = entry.terms.next.timescale;
   AgentArea::of(files_->page).note.write(note_);
-  CeilingArea::of(files_->ceiling_file).used_epochs.write(used_epochs_);
+  CeilingArea::of(files_->ceiling_file).kept.write({note_.generation, keepsake_});
   CeilingArea::of(files_->ceiling_file).note.write(note_);
   if (!entry.terms.markers.signal.present()) return;  // The device may be unplugged.
   const transport::UnplugGuard guard;
@@ -338,11 +339,11 @@ Disruption Publisher::check() {
   return has_looked_ ? std::exchange(unreported_, Disruption::kNone) : Disruption::kNone;
 }
 
-bool Publisher::publish(ClockModel model, const UsedEpochs& used) {
+bool Publisher::publish(ClockModel model, const Keepsake& keepsake) {
   const std::unique_lock staying(mending_, std::try_to_lock);
   // A model that was made before the last new files is of the old ones' epoch.
   if (!staying || !caught_up_ || stranded_) return false;
-  used_epochs_ = used;
+  keepsake_ = keepsake;
   // A handle that is left on an unset page must have a time as soon as any other has.
   if (note_.epoch == 0 && model.ceiling != Status::kUnsynced)
     ended_.raise_below(Cover::of(time_at(model, model.slew.anchor), 0));

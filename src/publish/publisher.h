@@ -32,7 +32,7 @@ class Publisher {
   [[nodiscard]] Disruption check();
   [[nodiscard]] const ClockModel& current() const { return current_; }
   [[nodiscard]] RawTime next_switch() const { return next_switch_; }
-  bool publish(ClockModel model, const UsedEpochs& used = {});  // The ceiling keeps `used` for left_epochs().
+  bool publish(ClockModel model, const Keepsake& keepsake = {});  // The ceiling keeps that.
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
   [[nodiscard]] std::uint32_t disruptions() const { return disruptions_; }
   [[nodiscard]] const platform::Counter& counter() const { return counter_; }
@@ -60,7 +60,7 @@ class Publisher {
   [[nodiscard]] bool had_earlier_page() const { return had_time_; }
   [[nodiscard]] const ClockModel& inherited() const { return inherited_; }
   // As last published, if the page was found lost and its ceiling was not. Otherwise zeros.
-  [[nodiscard]] const UsedEpochs& left_epochs() const { return left_epochs_; }
+  [[nodiscard]] const Keepsake& left_keepsake() const { return left_keepsake_; }
   // True if there was such a clock, yet neither the region nor the state folder knows of it.
   [[nodiscard]] bool has_lost_its_notes() const { return has_lost_its_notes_; }
 
@@ -104,7 +104,7 @@ class Publisher {
   bool has_lost_its_notes_ = false;
   bool is_new_container_ = false;  // On another timescale, where it owes the last one nothing.
   ClockModel inherited_;
-  UsedEpochs left_epochs_{};
+  Keepsake left_keepsake_{};
   std::uint64_t earlier_consent_ = 0;
 
   // The timing thread never waits for this, but leaves out a publication. It guards the members below it.
@@ -116,7 +116,7 @@ class Publisher {
   std::optional<Writer> writer_;
   EndedCeilings ended_;
   EpochNote note_;
-  UsedEpochs used_epochs_{};
+  Keepsake keepsake_{};
   Confirmed confirmed_;
   Disruption unreported_ = Disruption::kNone;
   std::optional<Stretch> retracted_in_mending_;

@@ -185,6 +185,13 @@ struct alignas(64) HostStatus {
     clear_alarm();
   }
 
+  // While no daemon runs. Nobody would have seen the reference step back, so it may be below its last time.
+  void withdraw_time() {
+    if (const std::int64_t last = host_time_ns.load(); last != 0)
+      keep(before_alarm, {timescale.load(), host_time(last)});
+    host_time_ns.store(0);
+  }
+
   // Before the region is deleted or replaced. Whoever still maps it has no bound again.
   void make_void() { alarm_with(Signal::kVoid); }
 

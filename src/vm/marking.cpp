@@ -55,8 +55,7 @@ regions::Sought sought_guests(const std::filesystem::path& folder, const std::op
 
 transport::Raised mark_region(records::HostStatus& host_status, const std::filesystem::path& folder) {
   regions::inherit_reference(host_status, host_status, folder);
-  // Nobody would have seen it step back, so it may not have passed that time any more.
-  if (host_status.is_settable() && !regions::daemon_of(folder)) host_status.host_time_ns = 0;
+  if (host_status.is_settable() && !regions::daemon_of(folder)) host_status.withdraw_time();
   return transport::raise_marker(host_status);
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {

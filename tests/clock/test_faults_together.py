@@ -381,6 +381,22 @@ def test_two_markers_on_a_new_host_whose_daemon_is_down_leave_the_clock_near_it(
     assert guest.now().time_ns - reference() < SECOND / 2
 
 
+def test_a_refutation_outlasts_page_and_region_before_it_is_on_the_disk(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press", "--oscillator", "shared")
+    wait_for((plant.folder / "press/last-page").exists, 20, "note of the boot")
+    guest.kill_agent()
+    guest.jump(SECOND // 10)
+    guest.start_agent("SYNCED")
+    wait_for(lambda: guest.status()["oscillator"] == "refuted", 20, "contradiction")
+    guest.kill_agent()
+    (plant.folder / "press/press.failed-assumptions").unlink(missing_ok=True)
+    guest.region.unlink()
+    plant.clock("press").unlink()
+    guest.start_agent("SYNCED")
+    assert guest.status()["oscillator"] == "refuted"
+
+
 @pytest.mark.parametrize("lost", ["region", "page", "both", "state too", "state before"])
 def test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost(plant, lost):
     plant.start_daemon()
@@ -401,6 +417,8 @@ def test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost(plant, lo
     guest.kill_agent()
     if lost == "state too":
         shutil.rmtree(note.parent)
+    if lost == "state before":  # So only the disk is left to tell.
+        Path(f"{plant.clock('press')}.ceiling").unlink()
     if lost != "page":
         guest.region.unlink()
     if lost != "region":

@@ -655,5 +655,27 @@ TEST_F(Confined, ASandboxedOneBorrowsTheNewRegion) {
   EXPECT_TRUE(distrusted(seen(confined.ask())));
 }
 
+TEST(Keepsake, OutlastsARestartAndThenThePageUnlessAnEarlierReleaseHasGoneOnWithoutIt) {
+  for (const bool went_back : {false, true}) {
+    Rig rig;
+    rig.set();
+    rig.advance(1ms);
+    ASSERT_EQ(rig.writer->check(), Disruption::kNone);
+    ASSERT_TRUE(rig.writer->publish(rig.writer->current(), {7}));
+    rig.start_agent();
+    const platform::Mapping ceiling(beside(rig.page, kCeilingSuffix), platform::Access::kWrite);
+    auto& kept = CeilingArea::of(ceiling.as<CeilingFile>()).kept;
+    if (const CeilingArea::Kept last = kept.read().value(); went_back) {
+      rig.advance(1ms);
+      rig.resync();
+      kept.write(last);
+    }
+    rig.writer.reset();
+    std::filesystem::remove(rig.page);
+    rig.start_agent();
+    EXPECT_EQ(rig.writer->left_keepsake(), went_back ? Keepsake{} : Keepsake{7});
+  }
+}
+
 }  // namespace
 }  // namespace cotime::clock
