@@ -21,8 +21,8 @@ inline bool other_threads_sleep() {
     if (thread.filename() == std::to_string(::gettid()) ||
         !std::getline(std::ifstream(thread / "stat"), line))
       return true;
-#ifdef __SANITIZE_THREAD__  // Its child may start no thread if another lives, so work that only rests must
-                            // end.
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+    // Work that only rests must end, since it may wake and allocate just at the fork.
     std::string call;
     std::ifstream(thread / "syscall") >> call;
     if (call == "running" || call == std::to_string(SYS_clock_nanosleep)) return false;
@@ -38,7 +38,8 @@ inline pid_t quiet_fork() {
   using namespace std::chrono_literals;
   constexpr unsigned kDeadlineSeconds = 120;
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds{kDeadlineSeconds};
-  while (!other_threads_sleep()) {
+  // One look is not enough, since a thread may only be waiting for a lock that the look itself holds.
+  for (int quiet_looks = 0; (quiet_looks = other_threads_sleep() ? quiet_looks + 1 : 0) < 2;) {
     if (std::chrono::steady_clock::now() > deadline) throw std::runtime_error("another thread never sleeps");
     std::this_thread::sleep_for(100us);
   }
