@@ -451,7 +451,6 @@ void PageOwner::claim(const Files& files, bool is_set) {
   const transport::UnplugGuard guard;
   records::Claim& claim = files.claim();
   keep(claim.page, files.notes.header.claim);
-  keep(claim.put_back, 0);
   if (took_over_) keep(claim.took_over, files.notes.header.region_file);
   if (!is_set) return;
   name_boot(files);

@@ -221,7 +221,8 @@ bool Publisher::mend(const std::filesystem::path& region) {
     const PageHeader& old = files_->notes.header;
     // A marker may have gone to another vmclock, as to another region.
     const bool claimed =
-        files_->claim().page == old.claim && next->notes.header.vmclock_file == old.vmclock_file;
+        files_->claim().page == old.claim && files_->claim().put_back != old.claim &&
+        next->notes.header.vmclock_file == old.vmclock_file;
     hand_on(files_->page, next->page);
     Remains remains = writer_->end();
     if (owner_.installed(*files_)) leave_behind(true);
@@ -326,7 +327,8 @@ Disruption Publisher::check() {
   const std::unique_lock staying(mending_, std::try_to_lock);
   has_looked_ = staying.owns_lock();
   if (!has_looked_) return Disruption::kNone;
-  if (files_->ceiling_file.found_lost == 1) files_->notes.lost = true;
+  if (files_->ceiling_file.found_lost == 1 || files_->claim().put_back == files_->notes.header.claim)
+    files_->notes.lost = true;
   if (files_->ceiling_file.doubted == 1) {
     files_->ceiling_file.doubted = 0;
     handed_over_ = true;

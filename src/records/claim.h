@@ -21,7 +21,7 @@ struct Claim {
   // This file's own number, if no other has had its name since the host's boot.
   std::atomic<std::uint64_t> first_of_its_name;
   std::atomic<std::uint64_t> bare_boot;  // As `boot`, but whatever the page's path. Release 0.6.0 left 0.
-  // The daemon copies `page` here when it serves a voided region again. A running agent clears it.
+  // The daemon copies `page` here when it serves a voided region again. That page is then lost.
   std::atomic<std::uint64_t> put_back;
 };
 static_assert(sizeof(Claim) == 64);

@@ -174,7 +174,6 @@ def test_an_undated_marker_does_not_excuse_the_dropout_before_it(plant):
         assert not ended[0]["planned"]
 
 
-@known_bug("region-that-is-put-back-is-found-wrong")
 def test_a_region_that_is_back_before_the_agent_looks_blames_no_reading(plant: Plant) -> None:
     def is_void() -> bool:
         return int.from_bytes(os.pread(file.fileno(), 8, SIGNAL_OFFSET), "little") & VOID != 0
@@ -192,5 +191,4 @@ def test_a_region_that_is_back_before_the_agent_looks_blames_no_reading(plant: P
     agent.send_signal(signal.SIGCONT)
     causes = wait_for(lambda: {event["cause"] for event in logged(plant)} & {"lost_page", "reference_broke"},
                       20, "line")
-    with the_bug():
-        assert causes == {"lost_page"}
+    assert causes == {"lost_page"}
