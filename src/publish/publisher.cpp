@@ -220,9 +220,8 @@ bool Publisher::mend(const std::filesystem::path& region) {
     mending.lock();
     const PageHeader& old = files_->notes.header;
     // A marker may have gone to another vmclock, as to another region.
-    const bool claimed =
-        files_->claim().page == old.claim && files_->claim().put_back != old.claim &&
-        next->notes.header.vmclock_file == old.vmclock_file;
+    const bool claimed = files_->claim().page == old.claim && files_->claim().put_back != old.claim &&
+                         next->notes.header.vmclock_file == old.vmclock_file;
     hand_on(files_->page, next->page);
     Remains remains = writer_->end();
     if (owner_.installed(*files_)) leave_behind(true);

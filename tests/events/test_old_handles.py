@@ -16,7 +16,7 @@ from known_bug import known_bug, the_bug
 from plant import Plant
 from prerequisites import require, require_root
 from rig import PREFIX, WITH_BINDING, agent_command, cotime, daemon_command, wait_for
-from test_audit import SECOND, audit, good_moment, places_of
+from test_audit import SECOND, audit, good_moment, places_of, text_of
 
 NOBODY = 65534
 SPARE_IN_0_6_0 = 96, 112  # The claim's `container` and `bare_boot`, in a region.
@@ -118,7 +118,12 @@ def test_nor_is_one_on_the_last_path_if_something_else_changes_too(plant: Plant,
     plant.clock = lambda _: plant.folder / "elsewhere/clock"
     plant.boot(name, state=plant.folder / "press")
     cause = wait_until_judged((name, "--regions", plant.regions))
-    assert not read()[1]
+    moment, synced = read()
+    assert not synced
+    for guest in ["press"], []:
+        command = [PREFIX / "bin/cotime", "audit", *guest, "--regions", plant.regions, "--since",
+                   text_of(moment), "--until", text_of(moment)]
+        assert subprocess.call(command, stdout=subprocess.DEVNULL) in (1, 3)
     with the_bug():
         assert cause == ["old_page"]
 
