@@ -8,6 +8,8 @@
 
 **Fix.** Each entry notes the date of the host's boot, which a step changes. A gap between two entries of one pass stays unknown.
 
-**Test.** `Roll.ASecondPassFillsNoGapInTheFirst`.
+**Open,** as a tester of the fix saw, if the step itself lies in the gap. The roll does not show when the first pass ended. Nothing has been built for that. Left to try: take the whole gap, by the time since the boot, for unknown in both passes.
+
+**Tests.** `Roll.ASecondPassFillsNoGapInTheFirst`. `Roll.NorOneThatSpansTheStep` is expected to fail.
 
 The lead came from seed 101 of tests/events/test_all_clear.py, which fails for another reason. Its stand-in for a step leaves the dates of files behind, so after a step ahead the folder of regions seems to have been unchanged for 2 or 4 s longer than it was.

@@ -6,6 +6,7 @@
 
 #include "events/incident.h"
 #include "events/roll.h"
+#include "support/known_bug.h"
 
 namespace cotime::events {
 namespace {
@@ -57,6 +58,14 @@ TEST(Roll, ASecondPassFillsNoGapInTheFirst) {
     extend(roll, call);
   EXPECT_THAT(with_unknown_guests(roll, {{{0s, 50s}}}, {}, {0s, 40s}),
               ElementsAre(Period{10s + 1ns, 20s - 1ns}));
+}
+
+TEST(Roll, NorOneThatSpansTheStep) {
+  std::vector<Stretch> roll;
+  for (const Sighting& call : {roll_call({0s, 10s}, 1, 0s), roll_call({5s, 40s}, 1, -25s)})
+    extend(roll, call);
+  known_bug("second-pass-fills-a-gap-in-the-roll",
+            !with_unknown_guests(roll, {{{0s, 50s}}}, {}, {12s, 18s}).empty());
 }
 
 TEST(Roll, DatesThatWereSkippedAreNoGap) {
