@@ -11,7 +11,7 @@
 **A record that does not go back to the boot** at first raised no doubt. A second reader refused that for a lost `daemon.lock`, and the tester met it on every host that had been upgraded from 0.6.0.
 A region that any record lacks now counts, and so does the loss of the record itself. That only makes the audit unknown, until a search has seen every process. It is too little for an alarm in `cotime status`.
 Release 0.6.0 did not note which regions were VMs', so a process that left at the upgrade at first raised that doubt too. Its regions now count as VMs' only if the upgrade finds them with a second name, or as pmem.
-A daemon that made the record anew entered only the regions in its folder, so its successor forgot a lost one, as the same tester found. It now enters those that are still held too. If it cannot tell, as for a file of root's, it notes that a record was lost.
+A daemon that made the record anew entered only the regions in its folder, so its successor forgot a lost one, as the same tester found. It now enters those that are still held too. If it cannot tell, as for a file of root's, it notes that a record was lost. A tester of that fix showed that this note must be carried over too.
 
 **Cost.** The packaged daemon may not search. So after a loss of `daemon.lock`, or a change of the setting `regions`, the host is unknown until root's `mark --all`. The doubt about a region [outlasts its VM](ended-vm-keeps-its-host-unknown.md).
 

@@ -54,6 +54,7 @@ void RegionFolder::own() {
     notes_ = regions::open_entry(path, Access::kWrite);
   }
   if (allow_list_) holders_.enter_losses(*allow_list);
+  if (allow_list_ && allow_list_->follows_a_lost_record()) allow_list->note_lost_record();
   allow_list_ = std::move(allow_list);
   const auto enter = [this](const auto& file) {
     if (file && !file->replaced()) allow_list_->enter(*file);

@@ -173,6 +173,8 @@ void AllowList::note_earlier_daemon() {
 
 void AllowList::note_lost_record() { add(kFollowsALostRecord); }
 
+bool AllowList::follows_a_lost_record() const { return cover(kFollowsALostRecord); }
+
 void AllowList::tell_vms_apart() {
   std::set<std::uint64_t> vms;
   for (const auto& entry : platform::entries_of(file_.path().parent_path())) {

@@ -54,6 +54,7 @@ class AllowList {
   void note_earlier_daemon();
   // An earlier record may have listed a lost region that this one lacks.
   void note_lost_record();
+  [[nodiscard]] bool follows_a_lost_record() const;
   // Release 0.6.0 did not. Its regions count as VMs' if they are there, with a second name or as pmem.
   void tell_vms_apart();
 
