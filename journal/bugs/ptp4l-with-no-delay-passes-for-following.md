@@ -8,6 +8,7 @@
 
 **Fix.** For a port that is UNCALIBRATED, a sample is a change of its offset, which ptp4l works out only once it has the delay. A clock that ptp4l does not steer never keeps one offset for seconds.
 Asking for the delay would cost another question, and ptp4l keeps the last master's.
+A reader of that fix saw that such a port's first Sync still counted, and gave `following` for 6 s or more. So a first sample after none now gives `unknown`, as at the daemon's start.
 
 **Cost.** The source is `unknown` for [up to 17 s](slow-master-is-lost-after-a-restart.md) before it is `lost`.
 

@@ -193,8 +193,9 @@ SourceState SyncWatch::judge(const PtpReport& report, Nanos now) {
   // One that came while nobody asked may be of any age.
   const bool unwatched = now - std::exchange(asked_, now) > records::kWordLasts;
   if (last_sync_ != report.last_sync) {
-    gap_is_whole_ = gap_ != Nanos{} && !unwatched;
-    gap_ = last_sync_ && !unwatched ? std::min(now - seen_, kLongestGap) : Nanos{};
+    const bool goes_on = last_sync_ != 0 && !unwatched;
+    gap_is_whole_ = goes_on && gap_ != Nanos{};
+    gap_ = goes_on ? std::min(now - seen_, kLongestGap) : Nanos{};
     last_sync_ = report.last_sync;
     seen_ = now;
   }

@@ -3,7 +3,6 @@
 
 #include <cmath>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -61,7 +60,7 @@ class SyncWatch {
   [[nodiscard]] records::SourceState judge(const PtpReport& report, Nanos now);
 
  private:
-  std::optional<std::int64_t> last_sync_;
+  std::int64_t last_sync_ = 0;
   Nanos asked_{};
   Nanos seen_{};               // When that was new.
   Nanos gap_{};                // Before it, if an earlier one was seen.

@@ -99,6 +99,17 @@ TEST(SyncWatch, ASampleThatCameWhileNobodyAskedShowsNoMaster) {
   EXPECT_EQ(judge(3, 37s), kLost);
 }
 
+TEST(SyncWatch, NorDoesAFirstOneAfterNone) {
+  using enum records::SourceState;
+  host::SyncWatch watch;
+  const auto judge = [&](std::int64_t sync, Nanos now) {
+    return watch.judge({.last_sync = sync, .sync_interval = 1s}, now);
+  };
+  EXPECT_EQ(judge(0, 1s), kLost);
+  EXPECT_EQ(judge(1, 2s), kUnknown);
+  EXPECT_EQ(judge(2, 3s), kFollowing);
+}
+
 // How long a new watch says `lost`. The master announces itself, and sends a Sync every `gap` until `end`.
 Nanos lost_for(Nanos start, Nanos gap, Nanos end) {
   host::SyncWatch watch;
