@@ -1,6 +1,6 @@
 # A second reading of the proofs and attempts
 
-A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. A later reader judged the rows that were new or not accepted, and some that had grown, as of 6970f86f. Each name is a file in [bugs/](bugs).
+A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. A later reader judged the rows that were new or not accepted, and some that had grown, as of 7a20800f. Each name is a file in [bugs/](bugs).
 The verdicts are model-labelled, by readers that wrote none of the code, from those files and the code. Nothing was run for them, so the files' measurements, and what they say of other programs, are taken as given.
 
 A *proof* shows that no fix can be whole without breaking a promise. A *real attempt* was built and run, and leaves room for a better idea. A row is not accepted if a plain case of it has neither.
@@ -33,7 +33,7 @@ A *proof* shows that no fix can be whole without breaking a promise. A *real att
 
 **audit-misses-a-late-follower.** The witnesses that the first proof left out are now asked. What remains needs the state folder to be lost too. With `daemon.lock` also gone, that is a first launch in every file.
 With the lock left, an agent without root has the daemon's doubt but no means to end it. To say good there is a choice.
-The proof does not cover a change of both `name` and `clock`: see below.
+It is proved for a change of both `name` and `clock` too: guests may share a state folder, so a new guest leaves the same files. The old name's audit is not good.
 
 **transparent-clock-cannot-be-asked.** Such a ptp4l answers nothing, so it looks like one whose replies cannot arrive. Calling both unknown was built, and gave a false all-clear.
 
@@ -61,7 +61,7 @@ A false trail holds the same word as a true one, so order forbids ignoring it to
 **stranded-handle-stands.** To a handle that can open neither new file, time that passed looks like a leap that was marked in the new region. Running on after the handover was built, and gave leads of up to 10.5 s.
 
 **host-is-good-beside-a-vm-with-no-region.** Without root, a guest that was shut down in the outage and one whose application runs on leave the same files. Doubting both was built, and left the host unknown after each such shutdown.
-With the state folder lost too, it is a new host in every file. The proof does not cover a change of `regions`: see below.
+With the state folder lost too, it is a new host in every file. A change of `regions` has only a real attempt: a search by the link to the logs mended one case of two. Left to try: note the last folder in the state folder.
 
 **small-jump-passes-for-drift.** An exchange sees only the sum of a jump and the drift, so any rule that confirms a holdover passes some jump. A stricter one was built, and passed two of eight. The 1 µs is a choice.
 
@@ -165,10 +165,6 @@ A quicker first rescue was built for the margin of 17 ms, and left as many lapse
 
 ## Not accepted
 
-**region-that-is-put-back-is-found-wrong.** Its patch gave the right answer in 10 guests of 10, and was left out because it has not been tried in a VM. That attempt has not failed. Left to do: try it there.
-
-**audit-misses-a-late-follower, where `name` changes with `clock`.** The state folder is kept and notes this boot, so it is no first launch in every file. Nothing was built.
-
-**host-is-good-beside-a-vm-with-no-region, where `regions` changes.** The state folder is kept, and the daemon doubts at first. Nothing was built. Left to try: it notes its last folder there, and the search looks for that folder's regions too.
-
 **member-reads-below-an-observer, once every holder of the trails has ended.** The two histories are the same only because the trails are removed. That lasting ones would leak is argued, and nothing was built. Left to try: the next agent takes over the last one's.
+
+**second-pass-fills-a-gap-in-the-roll.** A gap within one pass is fixed. For one that spans the step, nothing was built, and its file names a cure.

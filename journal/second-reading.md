@@ -230,3 +230,12 @@ From cbff05e4 to 6970f86f, it read the net change to the same files.
 | The marks are off for an observer's cycle, a lost page's epochs and a halved loop | Stricter. The loop has 100 rounds, not 10, but needs eight single steps in a row, not one |
 | The test of a clock that is set back takes no wrong comparison for a quick step | Accepted. The marked step of 6 s still shows that the clock was set |
 | A rescue's test waits for its thread's start. That of a record made anew waits for the void, and has a second case | Accepted. Their claims and limits are the same |
+
+From 6970f86f to 7a20800f, it did the same.
+
+| change | verdict |
+|---|---|
+| On `hard/slow-path`, a few dropouts of guests that entered too soon end the test as an expected failure | **Objection.** A fault test was loosened after it failed. One such dropout was seen, and that it is the known bug is inferred, not traced |
+| The mark is off for a region that is put back. A renamed guest's old audit is checked, and a refutation's test loses the ceiling too | Stricter |
+| The loop beside a deaf agent runs until it has asked, not for 1 s | Accepted. It has longer to ask, and the same limit on its stall |
+| `quiet_fork` wants two quiet looks, and waits for resting threads under AddressSanitizer too | Accepted. It is only set-up |
