@@ -12,6 +12,7 @@ The same runs then put the member 2 to 47 µs above the observer.
 
 **Cost.** In those two states a date no longer protects against a false trail, as with [no date](undated-leap-takes-twice-its-length.md). Asking the trails at every marker on such a reference would have spread that to plain use.
 After such a mark, as after any alarm, `cotime status` on the host cannot say how overdue the agent is until a daemon is back.
+At first the doctor then also took a long-dead agent for a paused guest, as a tester of the fixes found. That is mended: `test_a_marker_with_no_daemon_excuses_no_earlier_silence`.
 
 **Left.** A daemon that is hung, or has yet to see the step, raises no alarm. That case, and a program with no trail, are as [a marker with no date](member-reads-below-an-observer.md) and no trail.
 

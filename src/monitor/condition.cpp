@@ -68,7 +68,11 @@ Condition condition_of(const transport::GuestRegion& region, bool alive, std::op
     const records::HostStatus& status = region.host_status;
     const records::Dated mark =
         (status.marker - report->marker > 1 ? status.marked_before : status.marked).load();
-    condition.silent_before_mark = past_booking(region, mark.time).value_or(Nanos{}) > kRiddenOut;
+    // Not past_booking(), since the mark itself may have taken the daemon's time away.
+    const std::int64_t booked = region.next_round_ns.load(std::memory_order_relaxed);
+    const bool is_dated = booked != 0 && (status.host_time_ns != 0 || !condition.alarmed);
+    condition.silent_before_mark =
+        is_dated && saturating_difference(mark.time, host_time(booked)) > kRiddenOut;
   }
   if (condition.marked || condition.alarmed) {
     report->error = kUnbounded;

@@ -256,6 +256,30 @@ TEST_F(Stamps, LoseTheirBoundAtAnAlarmThoughTheAgentIsLateAndAMarkerComesFirst) 
   }
 }
 
+struct UnwatchedStamps : Stamps {
+  // The reference steps while no daemon runs, a stamp is taken, and the guest is marked.
+  bool keep_their_bound_after(Nanos step) {
+    rig.host_status().reference = CLOCK_TAI;
+    publish(rig.counter());
+    rig.advance(8ms);
+    rig.freeze(step);
+    const cotime_stamp young = stamp();
+    EXPECT_EQ(converted(clock, young).status, COTIME_SYNCED);
+    rig.mark();
+    EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+    if (step != 0ns) rig.host_status().raise_alarm();  // As the next daemon does.
+    static_cast<void>(rig.writer->check());
+    rig.resync();
+    return converted(clock, young).status == COTIME_SYNCED;
+  }
+};
+
+TEST_F(UnwatchedStamps, KeepTheirBoundThroughAMarker) { EXPECT_TRUE(keep_their_bound_after(0ns)); }
+
+TEST_F(UnwatchedStamps, LoseItIfTheReferenceHadStepped) {
+  known_bug("marker-shields-stamps-from-a-step", !keep_their_bound_after(5ms));
+}
+
 TEST_F(Stamps, AreNotShieldedByExchangesThatWereTooSlowToConfirmThem) {
   publish(rig.counter());
   const cotime_stamp confirmed = stamp();

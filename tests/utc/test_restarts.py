@@ -102,6 +102,17 @@ def test_a_marker_after_a_step_that_no_daemon_saw_puts_no_member_below_an_observ
         assert plant.in_guest("press", "now")["time_ns"] >= observed
 
 
+def test_a_marker_with_no_daemon_excuses_no_earlier_silence(plant):
+    host = Host(plant, "tai")
+    plant.kill(plant.agents["press"])
+    time.sleep(2)
+    plant.kill(plant.daemon)
+    run(PREFIX / "bin/cotime", "mark", "press", "--regions", plant.regions, env=host.environment())
+    status = subprocess.run([PREFIX / "bin/cotime", "status", "--json", "--regions", plant.regions],
+                            capture_output=True, check=False)
+    assert b"silent_before_mark" in status.stdout
+
+
 # It gives the time if that is still SYNCED, and otherwise 0.
 OBSERVE = """
 import cotime, os, sys
