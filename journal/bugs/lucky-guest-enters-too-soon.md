@@ -16,4 +16,4 @@ With a steady delay of 750, 765, 775 or 785 ns each way, 160 virtual hosts had o
 The checker excuses that only if a quartile of the last 13 rounds has risen by 100 ns, which chance can hide. [It has happened before](../soak.md#after-the-last-fixes).
 
 **Tests.** `test_lucky_exchanges_let_no_guest_in_that_then_drops_out` is expected to fail.
-`test_no_dropout_was_avoidable_on_the_slowest_path` reports up to four such dropouts as this bug, where it used to fail. More of them, or any other avoidable dropout, still fail it.
+`test_no_dropout_was_avoidable_on_the_slowest_path` reports one such dropout as this bug, where it used to fail. That is looser, and the [second reader](../second-reading.md) objects. A second one, or any other avoidable dropout, still fails it.

@@ -49,7 +49,7 @@ def test_no_dropout_was_avoidable(run):
 def test_no_dropout_was_avoidable_on_the_slowest_path(run):
     too_soon = [dropout for guest in run.report["guests"] for dropout in guest["dropout_list"]
                 if dropout["avoidable"] == "entered_too_soon"]
-    is_rare = len(too_soon) <= len(run.report["guests"]) // 4
+    is_rare = len(too_soon) <= 1
     run.assert_none("avoidable_dropouts", known=lambda _, dropout: is_rare and dropout in too_soon)
     if too_soon:
         pytest.xfail("known bug: lucky-guest-enters-too-soon")
