@@ -13,4 +13,15 @@ Our first proof overlooked `PATH.last`, which outlasted the page and was deleted
 But a guest that is simply removed while the daemon is down leaves the same entry, and without root nothing ends it. A tester showed that every later guest of that name then had a drawn id, and could not compare times with its neighbours.
 That breaks a promise in plain use, to keep one after four losses at once.
 
+**Tried: only if a search finds a holder.** With experiments/lost_files/search-first.patch, root's agent searches all processes before it chooses, if that record lists a lost region of its name. Each case ran once on the real programs, beside 600 processes on three loaded cores.
+
+| case | the epoch's id | SYNCED after | without the patch |
+|---|---|---|---|
+| An application outlives every file | drawn, which closes the bug | 0.87 s | 0.09 s |
+| A plain removal and relaunch | the timescale's | 1.77 s | 0.14 s |
+| The same among 24 guests | the timescale's | 6.52 s | 0.15 s |
+| The same as a neighbour's application holds a destroyed page | drawn, for no reason | 1.38 s | 0.18 s |
+
+The search is paced so that a crowd of agents takes one core, and the first reading must wait for it. So plain use would miss the 3 s. A search with no pauses might not, but the last case would stay.
+
 **Test.** `Order.SoDoesOneThatOutlivesEveryTraceOfItsPage` asserts the closed part, and expects the rest to fail. `Order.TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain` has the copy.
