@@ -68,6 +68,14 @@ TEST_F(PutBack, AndOfOneThatWasMovedAside) {
   EXPECT_FALSE(finds_a_loss());
 }
 
+TEST_F(PutBack, AndOfZerosThatTheDaemonHasMended) {
+  const Handle clock = rig.open();
+  rig.host_status().signal_word = 0;
+  ASSERT_TRUE(distrusted(now(clock)));
+  rig.host_status().serve(rig.timescale, records::HostStatus::kUnknownReference);
+  known_bug("zeroed-region-is-audited-good", rig.writer->check() != Disruption::kNone || finds_a_loss());
+}
+
 TEST_F(PutBack, SoDoesAnObserver) {
   const Handle clock = open_as_observer(rig);
   rig.writer.reset();
