@@ -9,6 +9,7 @@
 | A region that came and went before the daemon looked stayed in `daemon.lock` as lost. From then on, any guest that ended in doubt handed that to all its later lives | A region that was never served had no clock. A daemon that began with no loss on record, and has had an answer to each lease, goes by its own leases alone |
 | An agent could note its loss just after the daemon had struck that off | The daemon looks again when it admits the new region |
 | On a region that was kept, the agent gave the daemon 0.5 s to say whether anybody had it | The first answer may take 1.5 s. A new region waits for the same thread |
+| In a boot that 0.6.0 had a part in, the record is incomplete, and cleared a guest only when its region was deleted. So every relaunch on a kept region was unknown | The daemon also clears a guest whose region it finds free, if the last agent had no stragglers |
 | Root's agent waited for its search, which takes minutes in a crowd | It asks the record too |
 
 The old rule also erred the other way. It forgot a loss that no daemon had seen, if another guest's lost region was still held when this one left. The audit then said good beside an old handle.

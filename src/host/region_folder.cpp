@@ -54,7 +54,7 @@ void RegionFolder::own() {
     notes_ = regions::open_entry(path, Access::kWrite);
   }
   if (allow_list_) holders_.enter_losses(*allow_list);
-  if (allow_list_ && allow_list_->follows_a_lost_record()) allow_list->note_lost_record();
+  if (follows_a_lost_record_) allow_list->note_lost_record();
   allow_list_ = std::move(allow_list);
   const auto enter = [this](const auto& file) {
     if (file && !file->replaced()) allow_list_->enter(*file);
@@ -128,8 +128,9 @@ bool RegionFolder::refresh() {
   holders_.follow(*allow_list_);
   for (const std::string& name : inquiries) {
     const auto member = std::ranges::find(port_table_.members, name, &Member::name);
-    regions::answer_inquiry(folder_, name,
-                            member == port_table_.members.end() ? std::nullopt : holders_.is_held(*member));
+    regions::answer_inquiry(
+        folder_, name,
+        member == port_table_.members.end() ? std::nullopt : holders_.inquire(*member, *allow_list_));
   }
   return changed;
 }
@@ -138,6 +139,7 @@ bool RegionFolder::refresh() {
 bool RegionFolder::follow(Changes changes) {
   const bool lost_pages = lost_pages_ != platform::lost_pages();
   const bool disowned = allow_list_->replaced();  // A mount over the folder gives no event.
+  if (!disowned) follows_a_lost_record_ = allow_list_->follows_a_lost_record();
   changes.everything |= incomplete_ || lost_pages || disowned;
   only_guests_changed_ = !changes.everything && !changes.others;
   if (only_guests_changed_ && changes.guests.empty()) return false;

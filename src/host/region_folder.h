@@ -83,6 +83,7 @@ class RegionFolder {
   std::uint64_t lost_pages_ = 0;
   bool starting_ = true;
   bool incomplete_ = true;
+  bool follows_a_lost_record_ = false;  // When the record was last whole.
   bool only_guests_changed_ = false;
 };
 

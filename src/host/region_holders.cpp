@@ -72,6 +72,12 @@ std::optional<bool> RegionHolders::is_held(const Member& member) const {
   return file == files_.end() ? std::nullopt : platform::has_other_openers(file->second);
 }
 
+std::optional<bool> RegionHolders::inquire(const Member& member, regions::AllowList& record) const {
+  const std::optional<bool> held = is_held(member);
+  if (held == false && !awaits_one_of(member) && !had_stragglers(member)) record.note_freed(*member.mapping);
+  return held;
+}
+
 void RegionHolders::lose(const Member& member, regions::AllowList& record) {
   const bool had_notice = member.region().host_status.signal().voided();
   record.note_loss(*member.mapping, had_notice);

@@ -29,6 +29,9 @@ class RegionHolders {
   // Empty if the kernel will not say.
   [[nodiscard]] std::optional<bool> is_held(const Member& member) const;
 
+  // The same for a starting agent, which will also ask the record about the guest's earlier regions.
+  [[nodiscard]] std::optional<bool> inquire(const Member& member, regions::AllowList& record) const;
+
   // For a region that has left the folder. The record lists it as lost until follow() finds it free.
   void lose(const Member& member, regions::AllowList& record);
   // For a record that has been made anew.

@@ -152,8 +152,12 @@ void AllowList::end_loss(const platform::Mapping& file) {
   replace(remark(kNoVms, file.inode()), 0);
 }
 
-void AllowList::clear_guest(const platform::Mapping& file) {
+void AllowList::note_freed(const platform::Mapping& file) {
   if (!cover(kComplete)) add(remark(kFreed, name_of(file)));
+}
+
+void AllowList::clear_guest(const platform::Mapping& file) {
+  note_freed(file);
   withdraw_doubt(file);
 }
 

@@ -47,6 +47,8 @@ class AllowList {
   void clear_guest(const platform::Mapping& file);
   // As that, but it says nothing of the time before an incomplete record.
   void withdraw_doubt(const platform::Mapping& file);
+  // Only of that time: no application is left on a region that the guest lost before this record began.
+  void note_freed(const platform::Mapping& file);
 
   // For the first daemon of a boot: no region can have been served and lost before this record began.
   void note_complete();

@@ -288,6 +288,17 @@ def test_a_relaunch_on_the_same_region_is_good_beside_a_late_daemon(plant: Plant
         assert cause == [None]
 
 
+def test_and_beside_a_record_that_began_late(plant: Plant) -> None:
+    """As after an upgrade from 0.6.0."""
+    guest = Relaunched(plant)
+    good_moment(guest.host)
+    (lock := plant.regions / "daemon.lock").unlink()
+    wait_for(lambda: lock.exists() and lock.stat().st_size > 8 * 8193, 20, "new record")
+    guest.shut_down()
+    guest.launch(plant.folder / "clock.sock")
+    good_moment(guest.host)
+
+
 @known_bug("relaunch-stays-unknown")
 def test_so_is_one_whose_region_was_deleted_in_an_outage(plant: Plant) -> None:
     guest = Relaunched(plant)

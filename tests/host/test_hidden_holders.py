@@ -164,7 +164,7 @@ def start_daemon_that_cannot_search(plant: Plant, metrics: str = "off") -> None:
 
 
 @pytest.mark.parametrize("record", [
-    "lost with it", "lost twice", "lost with the timescale too", "begun late",
+    "lost with it", "lost twice", "lost twice, by a cut", "lost with the timescale too", "begun late",
     pytest.param("lost with both copies of the timescale",
                  marks=known_bug("host-is-good-beside-a-vm-with-no-region"))])
 def test_no_host_is_good_after_a_loss_that_its_record_cannot_rule_out(plant: Plant, press: Device,
@@ -186,8 +186,8 @@ def test_no_host_is_good_after_a_loss_that_its_record_cannot_rule_out(plant: Pla
         (plant.folder / "host").mkdir()
     start_daemon_that_cannot_search(plant)
     plant.boot("steady")
-    if record == "lost twice":
-        lock.unlink()
+    if "twice" in record:
+        os.truncate(lock, 0) if "cut" in record else lock.unlink()
     deadline = time.monotonic() + (20 if "both copies" in record else 12 if "twice" in record else 0)
     while (verdict := hosts_verdict(plant)) == "unknown" and time.monotonic() < deadline:
         pass
