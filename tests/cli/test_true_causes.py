@@ -61,9 +61,10 @@ def test_a_launched_vm_whose_region_is_deleted_has_not_stopped(plant, host, unse
     plant.kill(plant.agents["press"])
     time.sleep(1)
     assert host.has_series()  # By the record alone.
+    assert host.causes() == ["region_deleted"]
     host.record.unlink()
     wait_for(lambda: not host.has_series(), 20, "end of the series")
-    assert host.causes() == ["region_deleted"]
+    wait_for(lambda: host.causes() == ["region_deleted", "guest_stopped"], 20, "line for the VM's end")
 
 
 def test_a_vm_that_was_launched_with_a_blank_device_has_a_series(plant, host):
