@@ -1,6 +1,6 @@
 # A second reading of the proofs and attempts
 
-A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. A later reader judged the rows that were new or not accepted, and some that had grown, as of 7a20800f. Each name is a file in [bugs/](bugs).
+A bug may stay open only after a real attempt or a proof, which someone else has judged. Here is one verdict for each of the README's known issues, as of d040237a. A later reader judged the rows that were new or not accepted, and some that had grown, as of 1afb68ea. Each name is a file in [bugs/](bugs).
 The verdicts are model-labelled, by readers that wrote none of the code, from those files and the code. Nothing was run for them, so the files' measurements, and what they say of other programs, are taken as given.
 
 A *proof* shows that no fix can be whole without breaking a promise. A *real attempt* was built and run, and leaves room for a better idea. A row is not accepted if a plain case of it has neither.
@@ -117,7 +117,7 @@ That does not cover trails that have gone with their last holder: see below.
 **two-cycles-on-one-loop-fire-late.** Three forms were built and measured. The one that was kept cures close pairs, and made some runs of other pairs worse.
 
 **first-epoch-is-used-again.** Drawing the id when `daemon.lock` lists a lost region was built. It closed the bug, but parted a guest from its neighbours after a plain removal, and was undone. With that file lost too, it is proved.
-Left to try: root's agent draws the id only if its search finds a holder.
+Drawing it only if root's search finds a holder was then built too. It closed the bug, but a plain relaunch among 24 guests took 6.5 s.
 
 **mount-over-a-file-ends-the-clock.** Second names were built, and let new handles open once an agent has seen the mount. Otherwise no path leads a process without privilege to the files. Left to try: keep those names always, and tell a deletion by the count of links.
 
@@ -163,8 +163,12 @@ A quicker first rescue was built for the margin of 17 ms, and left as many lapse
 
 **restart-drops-a-lost-vm-from-the-metrics.** It rests on the failed lease of ended-vm-keeps-its-host-unknown, since this daemon cannot tell such a VM from one that has ended. Nothing more was built. Left to try: a series for the doubt.
 
+**marker-shields-stamps-from-a-step.** Taking stamps back at each such marker was built, and took the bounds of right ones too. Left to try: keep the question open until the next daemon has looked.
+
 ## Not accepted
 
 **member-reads-below-an-observer, once every holder of the trails has ended.** The two histories are the same only because the trails are removed. That lasting ones would leak is argued, and nothing was built. Left to try: the next agent takes over the last one's.
 
 **second-pass-fills-a-gap-in-the-roll.** A gap within one pass is fixed. For one that spans the step, nothing was built, and its file names a cure.
+
+**zeroed-region-is-audited-good.** Its patch passes the marked test, and was left out because the live tests have not been run with it. That attempt is unfinished, and has not failed.

@@ -231,11 +231,11 @@ From cbff05e4 to 6970f86f, it read the net change to the same files.
 | The test of a clock that is set back takes no wrong comparison for a quick step | Accepted. The marked step of 6 s still shows that the clock was set |
 | A rescue's test waits for its thread's start. That of a record made anew waits for the void, and has a second case | Accepted. Their claims and limits are the same |
 
-From 6970f86f to 7a20800f, it did the same.
+From 6970f86f to 1afb68ea, it did the same. It read nothing later.
 
 | change | verdict |
 |---|---|
-| On `hard/slow-path`, a few dropouts of guests that entered too soon end the test as an expected failure | **Objection.** A fault test was loosened after it failed. One such dropout was seen, and that it is the known bug is inferred, not traced |
+| On `hard/slow-path`, one dropout of a guest that entered too soon ends the test as an expected failure | **Objection, which stands.** A fault test was loosened after it failed. The allowance was cut from four to the one that was seen. That it is the known bug is inferred, not traced |
 | The mark is off for a region that is put back. A renamed guest's old audit is checked, and a refutation's test loses the ceiling too | Stricter |
 | The loop beside a deaf agent runs until it has asked, not for 1 s | Accepted. It has longer to ask, and the same limit on its stall |
 | `quiet_fork` wants two quiet looks, and waits for resting threads under AddressSanitizer too | Accepted. It is only set-up |
