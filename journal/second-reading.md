@@ -231,7 +231,7 @@ From cbff05e4 to 6970f86f, it read the net change to the same files.
 | The test of a clock that is set back takes no wrong comparison for a quick step | Accepted. The marked step of 6 s still shows that the clock was set |
 | A rescue's test waits for its thread's start. That of a record made anew waits for the void, and has a second case | Accepted. Their claims and limits are the same |
 
-From 6970f86f to 1afb68ea, it did the same. It read nothing later.
+From 6970f86f to 5fb988c9, it did the same. It read nothing later.
 
 | change | verdict |
 |---|---|
@@ -239,3 +239,4 @@ From 6970f86f to 1afb68ea, it did the same. It read nothing later.
 | The mark is off for a region that is put back. A renamed guest's old audit is checked, and a refutation's test loses the ceiling too | Stricter |
 | The loop beside a deaf agent runs until it has asked, not for 1 s | Accepted. It has longer to ask, and the same limit on its stall |
 | `quiet_fork` wants two quiet looks, and waits for resting threads under AddressSanitizer too | Accepted. It is only set-up |
+| A VM whose region was deleted must get a `guest_stopped` line once its launch record goes, where it had to get none | Accepted. The VM has then ended. The old check is now made just before that |
