@@ -15,3 +15,5 @@ Three of those five had no exchange for 35 ms. Perhaps the daemon had given up o
 So the sampler's test reports one or two such starts as this bug. Any other dropout that no stall explains fails it.
 
 **Test.** `Rescue.ComesWithinAMarginOf8Ms` is expected to fail.
+
+**In a crowd** longer margins lapse too. The tester of the fixes saw 42 ms lapse in 16 of 24 starts of a controller among 25 guests, and never with no other guests. 0.6.0 had 36 lapses there. That was not traced.

@@ -15,10 +15,6 @@ cotime_reading as_taken(const cotime_stamp& stamp) {
   return reading;
 }
 
-std::int64_t saturated(Int128 time) {
-  return static_cast<std::int64_t>(std::clamp<Int128>(time, INT64_MIN, INT64_MAX));
-}
-
 }  // namespace
 
 Bridge::Bridge(Reader& reader, KernelClock& kernel, double limit)
@@ -26,8 +22,7 @@ Bridge::Bridge(Reader& reader, KernelClock& kernel, double limit)
       kernel_(kernel),
       limit_(limit / (1 - limit)),
       setting_(kernel.setting()),
-      highest_setting_(setting_),
-      shown_from_(kernel.at_boot().count()) {
+      at_boot_(kernel.at_boot()) {
   take_pair();
 }
 
@@ -71,17 +66,6 @@ std::optional<Bridge::Link> Bridge::link(const Pair& first, const Pair& last) co
               .like = like};
 }
 
-// Of the three stretches, the two that lie closest become one.
-void Bridge::doubt(const Doubt& shown) {
-  std::array all{doubts_[0], doubts_[1], shown};
-  std::ranges::sort(all, {}, &Doubt::from);
-  const bool has_room = all[2].from > all[2].until;
-  if (!has_room && Int128{all[1].from} - all[0].until <= Int128{all[2].from} - all[1].until)
-    all[0].add(std::exchange(all[1], {}));
-  all[1].add(all[2]);
-  doubts_ = {all[0], all[1]};
-}
-
 void Bridge::take_pair() {
   // The first try runs on cold caches, and several in a row may be slow. So they go on until one is about as
   // narrow as earlier pairs have been.
@@ -114,14 +98,15 @@ void Bridge::take_pair() {
       next.kernel < last.kernel ||
       (since && std::abs(since->gain) > since->first_error + since->last_error + since->slack)) {
     // A stamp may be older than the bridge, so all that the clock has shown since the boot lose their bounds.
-    // The step may have come at any moment between the two pairs.
-    const Int128 set_back = (highest_setting_ - std::min(setting_before, setting_after)).count();
-    doubt({shown_from_, std::max(last.kernel, saturated(next.kernel + set_back))});
-    shown_from_ = std::min(next.kernel, saturated(last.kernel - set_back));
+    const Nanos set_back = std::max(setting_ - std::min(setting_before, setting_after), Nanos::zero());
+    const Int128 reached = std::min<Int128>(Int128{next.kernel} + set_back.count(), INT64_MAX);
+    const Doubt shown{std::exchange(at_boot_, kernel_.at_boot()).count(),
+                      std::max(last.kernel, static_cast<std::int64_t>(reached))};
+    if (shown.until < doubt_.from) later_doubt_.add(std::exchange(doubt_, {}));
+    doubt_.add(shown);
     oldest_ = taken_;
   }
   setting_ = setting_before;
-  highest_setting_ = std::max(setting_before, setting_after);
   if (!since) unbroken_ = taken_;
   pairs_[taken_++ % kPairs] = next;
   oldest_ = std::max(oldest_, taken_ - std::min(taken_, kPairs));
@@ -141,7 +126,7 @@ std::uint64_t Bridge::first_after(std::uint64_t oldest, std::int64_t Pair::* fie
 
 cotime_reading Bridge::guess(Int128 time) const {
   if (latest_.status == COTIME_UNSYNCED) return latest_;
-  return bounded(latest_, saturated(time), kNoLineBound);
+  return bounded(latest_, std::clamp<Int128>(time, INT64_MIN, INT64_MAX), kNoLineBound);
 }
 
 void Bridge::from_kernel(std::span<const std::int64_t> times, cotime_reading* readings) {
@@ -156,7 +141,7 @@ void Bridge::from_kernel(std::span<const std::int64_t> times, cotime_reading* re
       const std::uint64_t next = first_after(oldest_, &Pair::kernel, time);
       if (next > oldest_ && next < taken_) around = link(pair(next - 1), pair(next)).value_or(Link{});
     }
-    *readings++ = elapsed() < around.length && !doubts_[0].has(time) && !doubts_[1].has(time)
+    *readings++ = elapsed() < around.length && !doubt_.has(time) && !later_doubt_.has(time)
                       ? around.at(time - around.kernel)
                       : guess(Int128{time} - newest.kernel + newest.time);
   }

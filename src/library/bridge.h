@@ -60,7 +60,6 @@ class Bridge {
     [[nodiscard]] bool has(std::int64_t time) const { return time <= until && time >= from; }
   };
 
-  void doubt(const Doubt& shown);
   void take_pair();
   [[nodiscard]] const Pair& pair(std::uint64_t number) const { return pairs_[number % kPairs]; }
   // Empty unless both have a bound, with no disruption from the first to the last.
@@ -74,9 +73,9 @@ class Bridge {
   KernelClock& kernel_;
   double limit_;  // On the reference's rate, by the kernel's clock.
   Nanos setting_;
-  Nanos highest_setting_;    // Another, if the clock was set ahead while the last pair was taken.
-  std::int64_t shown_from_;  // The earliest time that it may have shown since the last step, or the boot.
-  std::array<Doubt, 2> doubts_;
+  Nanos at_boot_;  // Under that setting.
+  Doubt doubt_;
+  Doubt later_doubt_;  // From before a step back to below all of it.
   cotime_reading latest_{};
   std::uint64_t narrowest_ = 0;  // Of the pairs, since the last that could not come near it.
   std::uint64_t taken_ = 0;

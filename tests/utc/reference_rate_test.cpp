@@ -131,6 +131,12 @@ TEST_F(SteeredRate, AChronydThatSteersNothingWidensNothing) {
   EXPECT_EQ(limit(), kDeclaredPpm);
 }
 
+TEST_F(SteeredRate, NorDoesOneBesideAnotherProgramsCorrection) {
+  lasting_ppm_ = 0;
+  run(30, 5s);
+  known_bug("watching-chronyd-takes-the-margin", limit() == kDeclaredPpm);
+}
+
 TEST_F(SteeredRate, AFalseAnswerNarrowsNothingAndWidensNothingForGood) {
   lasting_ppm_ = 500;
   run(20, 61s);
