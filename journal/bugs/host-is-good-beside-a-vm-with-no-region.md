@@ -22,4 +22,4 @@ And it is open for a guest that stays in the last folder when `regions` changes,
 With [a patch](../../experiments/witnesses/last-folder.patch), the search takes a folder for this host's if its link `events` leads to the same logs. The tester's case then gave unknown in 2 runs of 2, but the marked test still gave good. It is not kept: the daemon makes that link only after its first search has begun, and `cotime mark` uses the same search to void what it finds.
 The same tester showed it for a VM that libvirt had not launched, under a daemon without root, in a boot that 0.6.0 had a part in. That release noted no loss that it saw, and an ivshmem region with no second name passes for a process's. To doubt every such boot would make each upgraded host unknown until root's `mark --all`.
 
-**Tests.** `test_a_host_is_not_good_while_a_vm_runs_without_a_region`, and those from `test_a_daemon_that_cannot_search_doubts_a_loss_until_root_has_marked_all` on. `test_no_host_is_good_while_an_application_outlives_its_region` is expected to fail, and so are the test after it and the case with both copies of the timescale.
+**Tests.** `test_a_host_is_not_good_while_a_vm_runs_without_a_region`, and those from `test_a_daemon_that_cannot_search_doubts_a_loss_until_root_has_marked_all` on. `test_no_host_is_good_while_an_application_outlives_its_region` is expected to fail, and so are the test after it, `test_but_one_that_runs_on_is` and the case with both copies of the timescale.

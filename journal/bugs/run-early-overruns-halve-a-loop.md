@@ -10,7 +10,7 @@ If that is over 1 ms it skips every other deadline, which confirms the wrong per
 
 **Fix.** A loop that locks with under half of its period to spare, twice running, has a doubtful period. When its work first takes under half, it fires three times with no delay. That is enough for a faster loop to show its steps. If it overruns again meanwhile, the trial is repeated, twice at most. A light period after a firing with no delay ends the doubt.
 One firing with no delay was built first. It gave two single steps, and then the loop was halved again.
-The cost: a second loop that starts busy and then gets lighter is off the schedule for one to nine ticks in all. One that overruns through all three trials is still taken for a slower loop.
+The cost: a second loop that starts busy and then gets lighter is off the schedule for one to nine ticks in all. By reading, one that overruns through all three trials might still be taken for a slower loop. Twelve patterns of up to 40 rounds of overruns, four times each, did not show that.
 At first the trial counted as a lack of room, so that one light tick of a heavy loop stepped the clock. A tester found that, and `heavy_but_once` shows it.
 
 **Elsewhere.** A leader has no delay, and a timerfd names its period. A loop that has locked slows down only if it skips deadlines that have not passed.

@@ -223,7 +223,7 @@ def test_a_record_that_is_made_anew_forgets_no_lost_region(plant: Plant, press: 
         assert hosts_verdict(plant) != "good"
 
 
-def test_a_guest_that_left_at_the_upgrade_is_no_lost_vm(plant: Plant, press: Device) -> None:
+def upgrade_without_its_region(plant: Plant, press: Device) -> None:
     wait_for((plant.folder / "host/events/roll").exists, 20, "roll")
     (lock := plant.regions / "daemon.lock").unlink()
     wait_for(lambda: lock.exists() and lock.stat().st_size > BARE_RECORD, 20, "new record")
@@ -233,7 +233,23 @@ def test_a_guest_that_left_at_the_upgrade_is_no_lost_vm(plant: Plant, press: Dev
     press.path.unlink()
     start_daemon_that_cannot_search(plant)
     plant.boot("steady")
+
+
+def test_a_guest_that_left_at_the_upgrade_is_no_lost_vm(plant: Plant, press: Device) -> None:
+    press.file.close()
+    upgrade_without_its_region(plant, press)
     wait_for(lambda: hosts_verdict(plant) == "good", 30, "good moment")
+
+
+@known_bug("host-is-good-beside-a-vm-with-no-region")
+def test_but_one_that_runs_on_is(plant: Plant, press: Device) -> None:
+    hold(plant, 0, mapping(press.path))
+    upgrade_without_its_region(plant, press)
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        verdict = hosts_verdict(plant)
+        with the_bug():
+            assert verdict != "good"
 
 
 @pytest.mark.parametrize("asks", [

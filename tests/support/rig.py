@@ -35,11 +35,18 @@ def unpack(*packages):
 
 
 def wait_for(condition, seconds, what):
+    """A file that the condition reads may take as long to appear."""
     deadline = time.monotonic() + seconds
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"no {what} within {seconds} s"
+    while True:
+        try:
+            if result := condition():
+                return result
+        except FileNotFoundError:
+            if time.monotonic() >= deadline:
+                raise
+        else:
+            assert time.monotonic() < deadline, f"no {what} within {seconds} s"
         time.sleep(0.02)
-    return result
 
 
 def of_each_thread(pid, name):
