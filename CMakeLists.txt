@@ -1,23 +1,25 @@
 cmake_minimum_required(VERSION 3.25)
-project(cotime VERSION 0.7.0 LANGUAGES C CXX)
+project(cotime VERSION 0.8.0 LANGUAGES C CXX)
 
 include(GNUInstallDirs)
 include(cmake/Settings.cmake)
 include(cmake/Layers.cmake)
 include(cmake/Unity.cmake)
 
-add_subdirectory(src/base)
-add_subdirectory(src/records)
-add_subdirectory(src/platform)
-add_subdirectory(src/transport)
-add_subdirectory(src/clock)
-add_subdirectory(src/library)
+add_subdirectory(src/common/base)
+add_subdirectory(src/protocol/records)
+add_subdirectory(src/common/platform)
+add_subdirectory(src/protocol/transport)
+add_subdirectory(src/clock/page)
+add_subdirectory(src/library/api)
 
 if(COTIME_PROGRAMS)
-  foreach(part IN ITEMS regions publish ptp sync rounds rescue store config control monitor events host guest vm qualify run cli sim)
-    add_subdirectory(src/${part})
+  foreach(layer IN ITEMS
+      protocol/regions clock/publish protocol/ptp servo/sync servo/rounds common/rescue storage/store common/config
+      common/control monitor storage/events daemon agent hypervisor tools/qualify library/run tools/cli sim)
+    add_subdirectory(src/${layer})
   endforeach()
-  cotime_enforce_layers()
+  cotime_enforce_layers(common protocol clock servo library monitor storage hypervisor agent daemon tools sim)
   add_subdirectory(packaging)
 endif()
 

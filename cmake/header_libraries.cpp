@@ -10,3 +10,4 @@
 #include <toml++/toml.h>
 
 template class spdlog::sinks::base_sink<std::mutex>;
+template std::locale fmt::detail::locale_ref::get<std::locale>() const;

@@ -1,4 +1,4 @@
-foreach(source IN ITEMS now.c sampler.c actuator.cpp controller.c tai_millisecond.c)
+foreach(source IN ITEMS now.c sampler.c actuator.cpp controller.c tai_millisecond.c sampled_values.c)
   cmake_path(GET source STEM name)
   add_executable(example_${name} ${source})
   target_link_libraries(example_${name} PRIVATE cotime::cotime Threads::Threads)

@@ -37,6 +37,10 @@ typedef struct {
 int cotime_open(const char* path, cotime_clock** clock);
 void cotime_close(cotime_clock* clock);
 
+/* As cotime_open, but the handle is an observer even if its user could be a member. Its reads do not write
+ * the word that members write at every read, so threads with one each do not slow each other. */
+int cotime_open_observer(const char* path, cotime_clock** clock);
+
 /* What a negative result of any of these calls means, in a few words. */
 const char* cotime_strerror(int result);
 
@@ -111,6 +115,12 @@ void cotime_cycle_close(cotime_cycle* cycle);
  * UNTRUSTED. */
 enum { COTIME_REFERENCE = 0, COTIME_UTC = 1, COTIME_TAI = 2 };
 int cotime_cycle_open_on(cotime_clock* clock, int timescale, int64_t period_ns, int64_t phase_ns,
+                         int64_t tolerance_ns, int64_t max_error_ns, cotime_cycle** cycle);
+
+/* A cycle of exactly `hz` ticks in each second of the timescale, for rates such as 4800 that have no period
+ * in whole nanoseconds. Tick k of a second falls floor(k * 1e9 / hz) + phase_ns into it. -EINVAL unless
+ * 1 <= hz <= 1e9 and 0 <= phase_ns < 1e9 / hz. */
+int cotime_cycle_open_hz(cotime_clock* clock, int timescale, int64_t hz, int64_t phase_ns,
                          int64_t tolerance_ns, int64_t max_error_ns, cotime_cycle** cycle);
 
 /* The present on the cycle's timescale, with the bound and the disruptions that its waits go by. */
@@ -280,6 +290,26 @@ typedef struct {
 
 /* Returns 0, or -ENODATA if the host has published nothing. */
 int cotime_host_standing(cotime_clock* clock, cotime_standing* standing);
+
+/* The values of IEC 61850's smpSynch. */
+enum { COTIME_SMP_SYNCH_NONE = 0, COTIME_SMP_SYNCH_LOCAL = 1, COTIME_SMP_SYNCH_GLOBAL = 2 };
+
+/* How good the host's time is, by the word of its time daemon and its grandmaster. NONE OF IT IS PROVED. */
+typedef struct {
+  int32_t smp_synch;         /* A COTIME_SMP_SYNCH_ value. */
+  int16_t clock_class;       /* The grandmaster's, and never a stratum. 0 if none is known. */
+  int16_t clock_accuracy;    /* Its accuracy, in IEEE 1588's code. 0xFE if that is unknown. */
+  uint64_t grandmaster;      /* Its identity, or 0. */
+  int64_t accuracy_ns;       /* What that code means, or COTIME_UNBOUNDED. */
+  int64_t unproved_error_ns; /* An estimate of the host's distance from its source, or COTIME_UNBOUNDED. */
+} cotime_quality;
+
+/* own_error_ns bounds the caller's samples against the host's system clock: the error_ns of a translation, or
+   the max_error_ns of a cycle on TAI that is on time. limit_ns is the error that their receivers allow.
+   smp_synch is LOCAL if own_error_ns + unproved_error_ns is within that limit. It is GLOBAL if the sum is
+   within it with accuracy_ns too, and the class is 6 or 7. It makes no more system calls than cotime_now.
+   Returns 0, or -EINVAL. If the host has published nothing, all is unknown and smp_synch is NONE. */
+int cotime_host_quality(cotime_clock* clock, int64_t own_error_ns, int64_t limit_ns, cotime_quality* quality);
 
 #ifdef __cplusplus
 }

@@ -74,11 +74,10 @@ class Clock {
   using Tai = Translated<tai_scale>;
 
   // A null path means $COTIME_CLOCK, else /run/cotime/clock. Throws std::system_error.
-  explicit Clock(const char* path = nullptr) {
-    cotime_clock* opened = nullptr;
-    check(cotime_open(path, &opened));
-    handle_.reset(opened);
-  }
+  explicit Clock(const char* path = nullptr) : Clock(cotime_open, path) {}
+
+  // The same, but never a member. Threads with one each do not slow each other.
+  [[nodiscard]] static Clock observer(const char* path = nullptr) { return {cotime_open_observer, path}; }
 
   [[nodiscard]] Reading now() const noexcept { return typed(cotime_now(handle())); }
 
@@ -100,6 +99,12 @@ class Clock {
   };
   using Tick = TickOn<reference_clock>;
 
+  // In place of a cycle's period: exactly so many ticks in each second.
+  struct Hz {
+    constexpr explicit Hz(std::int64_t ticks) : count(ticks) {}
+    std::int64_t count;
+  };
+
   // Threads may share it. It must not outlive its clock.
   template <class Scale, int kTimescale>
   class CycleOn {
@@ -110,6 +115,13 @@ class Clock {
     CycleOn(const Clock& clock, duration period, duration phase, duration tolerance, duration max_error) {
       cotime_cycle* opened = nullptr;
       check(cotime_cycle_open_on(clock.handle(), kTimescale, period.count(), phase.count(), tolerance.count(),
+                                 max_error.count(), &opened));
+      cycle_.reset(opened);
+    }
+
+    CycleOn(const Clock& clock, Hz rate, duration phase, duration tolerance, duration max_error) {
+      cotime_cycle* opened = nullptr;
+      check(cotime_cycle_open_hz(clock.handle(), kTimescale, rate.count, phase.count(), tolerance.count(),
                                  max_error.count(), &opened));
       cycle_.reset(opened);
     }
@@ -281,10 +293,23 @@ class Clock {
     return standing;
   }
 
+  [[nodiscard]] cotime_quality host_quality(std::chrono::nanoseconds own_error,
+                                            std::chrono::nanoseconds limit) const {
+    cotime_quality quality{};
+    check(cotime_host_quality(handle(), own_error.count(), limit.count(), &quality));
+    return quality;
+  }
+
   // For the rest of the C API.
   [[nodiscard]] cotime_clock* handle() const noexcept { return handle_.get(); }
 
  private:
+  Clock(int (*opener)(const char*, cotime_clock**), const char* path) {
+    cotime_clock* opened = nullptr;
+    check(opener(path, &opened));
+    handle_.reset(opened);
+  }
+
   static void check(int result) {
     if (result < 0)
       throw std::system_error(-result, std::generic_category(),

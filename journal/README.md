@@ -10,6 +10,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 
 - [The order of the exchange, and hurried messages](exchange.md)
 - [Streamed legs](streams.md)
+- [Spot checks: seven rounds of eight do almost nothing](spot-checks.md)
 - [A ring with no cursor](ring.md)
 - [Polling or windows; ring, lane or both](modes-and-paths.md)
 - [Choosing the estimator](estimator.md)
@@ -26,12 +27,25 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [One round, written once](state-machines.md)
 - [Longer rounds, and an idle host that looked busy](longer-rounds.md)
 
+## The standby, moves and cells
+
+- [The standby](standby.md)
+- [Does a stop at any instruction do harm?](standby-proof.md)
+- [The standby's unit, and the order of an upgrade](standby-packaged.md)
+- [The standby in the simulator](standby-simulated.md)
+- [Telling who serves](seeing-the-standby.md)
+- [An independent check of the standby](standby-check.md)
+- [The host states the rate](stated-rate.md)
+- [The stated rate of a VM, and ten moves](stated-rate-of-a-vm.md)
+- [The host's consent](host-consent.md)
+- [A cell of three hosts](cell.md)
+
 ## The clock that applications read
 
 - [A clock page whose readers leave a record](ceiling.md)
 - [Checking the ceiling with Spin](ceiling-model.md)
 - [A second look at the ceiling: a soak, and its changed tests](ceiling-second-look.md)
-- [The upgrade to the ceiling](ceiling-upgrade.md)
+- [The upgrade to the ceiling](ceiling-upgrade.md), which [upgrades from 0.7.0](upgrades-from-0.7.0.md) supersede
 - [The agent leaves its last model in the region](bequest.md)
 - [Only consent lowers a mark](consent.md)
 - [A page and its region belong together](page-and-region.md)
@@ -52,14 +66,20 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Responders that take real-time turns](real-time-responders.md)
 - [Responders that call each other, and the daemon's head start](calls.md)
 - [Responders that linger, and what a crowd's round costs](lingering.md)
+- [A meeting by manners, which lost](meeting.md)
+- [A responder on a free core, which was not kept](free-core.md)
 - [What holds a controller up](hold-ups.md)
+- [The agent works in the cycles' slack](slack.md)
 - [An agent beside a controller that never yields](real-time-agent.md)
 
 ## Crowds
 
 - [Crowds that boot, and guests that have only just entered](crowds.md)
 - [A crowd's boot, stage by stage](crowds-boot.md)
+- [What a boot would gain without its locks](boot-without-locks.md)
+- [A crowd that reboots](crowd-that-reboots.md)
 - [A lighter agent, and admission without a tick](light-agent.md)
+- [What wakes an idle agent](idle-agent.md)
 - [What an agent's start costs](agent-start.md)
 - [Why early guests dropped out of a dense boot, and what a great crowd costs](dense-boot.md)
 
@@ -72,6 +92,8 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [The bridge pairs the two clocks around each batch](bridge.md)
 - [Python at plant rates](python.md)
 - [One clock for a run](one-clock-for-a-run.md)
+- [Loops that follow another clock](steered-loops.md)
+- [Finding the deadline behind a relative sleep](relative-sleeps.md)
 - [A replaced call keeps its contract](replaced-calls.md)
 
 ## UTC, and other clocks
@@ -80,6 +102,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [UTC and TAI within a microsecond](translation.md)
 - [A cycle on UTC or TAI keeps to the host's line](cycle-on-utc.md)
 - [Asking the time daemon what it follows](time-source.md)
+- [The grandmaster's quality](grandmaster-quality.md)
 - [A system clock that is back within 3 s](chrony.md)
 
 ## Virtual machines
@@ -87,6 +110,10 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [How an agent finds its regions in a VM, and how that was tested](vm-devices.md)
 - [virtio-pmem as the carrier](pmem-carrier.md)
 - [Room for the pmem device](pmem-room.md)
+- [An NVDIMM as the carrier](nvdimm-carrier.md)
+- [Launches without libvirt](launch-without-libvirt.md)
+- [The static tarball](static-tarball.md)
+- [Debian 13 and containers](debian-13-and-containers.md)
 - [Few accesses to the regions, and none that locks](device-accesses.md)
 - [The region on a PREEMPT_RT kernel](real-time-kernels.md)
 - [A region for each launch](launches.md)
@@ -105,6 +132,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 
 - [Monitoring that cannot flatter](monitoring.md)
 - [The doctor's true cause, and one verdict](one-verdict.md)
+- [Many hosts in one terminal](top.md)
 - [The event log and the capture](event-log.md)
 - [One module for events, and an answer to "was the time right?"](audit.md)
 - [Drop-ins, and refusals that name their line](settings.md)
@@ -112,6 +140,9 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Talking to systemd without its library](systemd-notify.md)
 - [Keeping one resource's trouble to itself](containing-faults.md)
 - [No news is not good news](no-news.md)
+- [One place decides a dropout's cause](dropout-causes.md)
+- [Locked memory](locked-memory.md)
+- [Upgrades from 0.7.0 only](upgrades-from-0.7.0.md)
 
 ## Checking the promises
 
@@ -131,6 +162,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Where the manual promises less than the customer asked for](weaker-promises.md)
 - [Tests that get one try](ci.md)
 - [A test run that fits on two cores](build-time.md)
+- [Folders that show the parts](layout.md)
 - [The check before release 0.6.0](release-check.md)
 - [A second reading of the proofs and attempts](proofs-second-reading.md)
 - [Who still has a region](who-has-a-region.md): the daemon's lease, and the search of processes
@@ -141,6 +173,9 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 
 ## Figures
 
+- [Where the time goes](where-the-time-goes.md)
+- [The cheap round, measured beside 0.7.0](cheap-round-figures.md)
+- [Counting lost cycles](lost-cycles-benchmark.md)
 - [What the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md)
 - [The goals, measured beside 0.5.0](goal-figures.md)
 - [Against the baseline](against-baseline.md)

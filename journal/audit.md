@@ -22,7 +22,7 @@ Each is 64 bytes with a checksum, and carries the counts that the next report is
 | Nothing goes on across a new epoch | Built first. With a lost file or a burst of markers every 2 s, the host called 54 to 75% of the clean readings good, and the guest 63 to 82% (six runs) |
 | The agent [dates a lost page truly](bugs/dropouts-that-the-agent-misdated.md), and the record goes on | Built. The same load gave 80 and 84% on the host, and 90 and 93% in the guest (two runs) |
 
-tests/events/test_random_faults.py holds the answer against about 2,500 readings a second, each judged by the true time. A fault comes every 2 to 3 s.
+tests/storage/events/test_random_faults.py holds the answer against about 2,500 readings a second, each judged by the true time. A fault comes every 2 to 3 s.
 
 | faults | clean readings called good, by the host and by the guest |
 |---|---|

@@ -15,7 +15,7 @@ Pairs marked * ran at the same time on neighbouring cores. The others compare tw
 
 | change | core-seconds, before and after | kept |
 |---|---|---|
-| unity batches in the product | `src/vm` 49, 25*; all of `src` 910, 576 | yes |
+| unity batches in the product | `src/hypervisor` 49, 25*; all of `src` 910, 576 | yes |
 | unity batches in the tests | the judge's tests at `-O3` 52, 19 to 33 | yes |
 | `-O1` for test code, on top of that | judge 33, 21*; store 41, 25; monitor 27, 21* | yes, but for the clock's and the transport's tests, which race inline code |
 | benchmarks and experiments only with `--long` | 148, 0 | yes |
@@ -54,6 +54,8 @@ A second run, on a later commit and a busier machine, took 14 min 31 s, of which
 The price is that a fault in one of those commands shows only with `--long`.
 
 ## CI
+
+This was 0.4.0's schedule. [ci.md](ci.md#after-070-from-33-minutes-towards-20) has today's.
 
 The emulated upgrade takes over 9 minutes and must wait for two builds of the packages. CTest knew no cost for it, so it could start late. It now starts first.
 The linters run beside the sanitizers' builds, at the lowest priority. We did not run them beside the sanitizers' tests, some of which wait on real time.

@@ -28,11 +28,11 @@ Records that have lost their dates are the subject of [undatable-failed-save-out
 ## Beside earlier releases
 
 The date takes the seven high bytes of the format field, which no release reads. A mailbox keeps its old form in its old place, and the whole beside it in spare room. A reader believes the whole only if its start matches.
-So going back loses only the dates. tests/store/test_releases.py runs the real programs of two releases through every mix, with either disk lost at each step.
+So going back loses only the dates. tests/storage/store/test_releases.py runs the real programs of two releases through every mix, with either disk lost at each step.
 
 ## The property test
 
-`DrawnHistories` in tests/store/histories_test.cpp draws saves, failed saves, kills, moves, changes of identity, and disks that are wiped or put back in mid-run.
+`DrawnHistories` in tests/storage/store/histories_test.cpp draws saves, failed saves, kills, moves, changes of identity, and disks that are wiped or put back in mid-run.
 Built against the store of 0.4.0 (5f774ca), with only its calls adapted, it failed on 123 of its 160 seeds, and all seven chosen histories beside it failed too. It now passes on all.
 
 ## Versions and automatic saves

@@ -1,5 +1,7 @@
 # The upgrade to the ceiling
 
+**Superseded** by [upgrades from 0.7.0 only](upgrades-from-0.7.0.md). The kept release that this describes is gone.
+
 ## The problem
 
 Up to 0.5.0, an upgrade restarted the agent under running applications, and they noticed nothing. The ceiling cannot keep that. An earlier library raises no ceiling, and knows another layout.

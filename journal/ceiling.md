@@ -52,7 +52,7 @@ We thought of letting a new bend replace one that has not yet begun. An observer
 
 ## What the drawn histories found
 
-`tests/histories` runs the product's own reader and writer. It plants faults by lying to a thread about one word, so the product has no switches for them. All ten are caught, the slowest in history 132.
+`tests/clock/histories` runs the product's own reader and writer. It plants faults by lying to a thread about one word, so the product has no switches for them. All ten are caught, the slowest in history 132.
 The first draft passed 200 histories of half of the kinds. These were its real faults.
 
 | first shown in history | fault | fix |
@@ -120,7 +120,7 @@ The prototype suggested AVX2 for converting stamps. A stamp that is already a re
 - A handle whose page is cut short stands if there is neither agent nor daemon. It used to run on alone.
 - A member that reads a leap which nobody marked now takes the whole guest along, where it used to stand alone. That is what order among members means.
 - A model takes over 262 µs after it is made, and a restart starts up to 67 µs ahead.
-- The code shrank less than we hoped. `src/clock` and `src/publish` had 6,270 lines, and the aim was 3,000. They now have 4,430, and 1,260 more have moved to `src/library`. The reader, the writer and their rules went from 2,720 lines to 2,100. Opening, following, sandboxes and the care of the files hardly shrank.
+- The code shrank less than we hoped. `src/clock/page` and `src/clock/publish` had 6,270 lines, and the aim was 3,000. They now have 4,430, and 1,260 more have moved to `src/library/api`. The reader, the writer and their rules went from 2,720 lines to 2,100. Opening, following, sandboxes and the care of the files hardly shrank.
 
 ## After it was put in place
 

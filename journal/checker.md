@@ -34,7 +34,7 @@ Counting every dropout makes the figure honest, and useless for tuning: a 6 s ou
 | option | outcome |
 |---|---|
 | Reckon from the scenario, as for "no clean sample" | It knows nothing of the machine's own round trip, of stolen time, or of which exchanges happened to be clean. Its answer is a threshold to argue about |
-| Run `src/sync` beside the agent | A fault in the proof would excuse itself |
+| Run `src/servo/sync` beside the agent | A fault in the proof would excuse itself |
 | Try every pair of exchanges at each dropout | Over a million pairs for 12 s at 128 Hz, and no limit at all on a shared oscillator |
 | Keep the convex hulls of past limits | Chosen. It is one pass, with a binary search for each burst, and still uses every pair |
 
@@ -126,6 +126,7 @@ A dropout is *avoidable* if a better agent could have stayed SYNCED. The report 
 | `still_proved` | The exchanges that the guest had completed still proved a bound of 900 ns, for a clock in the middle of their interval. The checker works that out by itself, from every pair of exchanges since the last boot, disruption or loss of the region, under the guest's envelope. On a shared oscillator evidence does not age, and lapses `max_unchecked_s` after the last exchange |
 | `entered_too_soon` | The guest had entered SYNCED less than 2 s before, and nothing had got worse since: no fault began, no ramp was rising, no round was over 100 ms overdue, and, in a live run, the machine had not slowed. It has slowed if the lower quartile of the last 100 ms of round trips is over 100 ns above that of the second before the entry, for this guest or for most guests; or if this guest's next round is over 20 ms overdue, and it has had none for longer than the margin with which it entered |
 | `short_outage` | It came in a daemon or agent outage of up to 400 ms, after a good second. In that second, at least every other round had a round trip under 0.9 µs. Outages count for as long as they really lasted, with 10 ms to spare so that one planned for 400 ms counts |
+| `single_failure` | It had no other cause, the guest's next exchange was over 100 ms overdue, and in that wait just one of the daemon and the standby had failed. See [the standby in the simulator](standby-simulated.md) |
 
 While a [broken assumption](#when-a-scenario-breaks-an-assumption) still has its effect, dropouts count but are not called avoidable. The agent must leave SYNCED, and may have widened its envelope.
 A reader lists 2,048 spells outside SYNCED. Any further one counts as an avoidable dropout, whatever its cause, and its recovery is not judged.
@@ -212,7 +213,7 @@ The named promise must then break. The build without the defect must pass the sa
 | a cycle that wakes 200 µs early and says that the tick is due, gives a tick twice, or swaps two ticks | `firing_honest` |
 | a promise of 100 ms more SYNCED than there is | `synced_until_kept` |
 | a skipped flush | `calibration_durable` |
-| a translation with no rate, or one that a step does not void (in `tests/utc`) | `translation_honest` |
+| a translation with no rate, or one that a step does not void (in `tests/daemon/utc`) | `translation_honest` |
 
 It also checks by their symbols that guest logic reads no clock of the machine, and that no shipped program holds any
 of the simulator.

@@ -108,3 +108,118 @@ Some set-ups still sleep, mostly to give a wrong line the time to appear in a lo
 | 24 beside real-time loops at half duty, each oscillator | 10 and 10 | 0 | 0.51; 1.30 | 303 |
 | ferrowind.toml, half of them on two cores beside three loops | 10 | 1, not avoidable | 0.79; 1.70 | 325 |
 | ferrowind-shared.toml, likewise | 10 | 0 | 0.71; 1.64 | 301 |
+
+## After 0.7.0: from 33 minutes towards 20
+
+`.ci/run` took 33 minutes on 32 cores, and a failed run left nothing to trace it by.
+
+We timed 0.7.0's suite and sampled each test's CPU time. Other builds overloaded the machine meanwhile, with up to a fifth of its time stolen, and the run was stopped before its live stage.
+So the times below are too high, by about half for the emulated VMs. The [real runs](#the-real-runs) come last.
+
+| in that run | cores held | cores used |
+|---|---|---|
+| tests of commands, logs, stores and metrics | 2 or 3 | 0.05 to 0.45, and up to 1 for three of them |
+| emulated VMs that do not judge SYNCED | 2 | 0.2 to 0.9 |
+| emulated VMs that do | 4 | 0.4 to 1.9 |
+
+All 168 tests that ran passed, though compilers of the idle class were on their cores throughout. Their first stage took 540 s, because the fuzzers' build was confined to four cores, and because one build of the packages waited 240 s for twelve cores to be free at once.
+
+### Tests that only wait
+
+| option | verdict |
+|---|---|
+| give CTest three slots for each core, and let such a test take one slot on three cores | not built. Cores end up partly taken, so CTest counts room that a wide test cannot have, and that test then blocks the queue |
+| a stage of their own | not built. It would add its whole length, where the builds' stage has room for them |
+| pin none of them | not built. Tests that pick their first core would all pick the same |
+| hold one core, and also run on two that such tests hold | chosen. CTest's count stays exact, so no test waits in the wrapper |
+
+48 of them, four at a time on four cores of the overloaded machine, all passed. They held 1,494 core-seconds and used 383, where they would have held about 4,200.
+
+We meant to give the VMs that judge SYNCED three cores, going by what they use. They ask for four before they judge anything, so they keep four.
+
+### The rest of the schedule
+
+| change | why |
+|---|---|
+| builds run on every core, in the idle class, twelve jobs each | a build on fixed cores leaves them idle at its end. All five with 32 jobs each might not fit in memory |
+| the sanitizers' builds and tests are tests of the main run | they had three stages of their own, each with a tail |
+| the linters run beside the main build | they fill its tail, and end before any test starts |
+| `PARTS` deals a file's cases out, by GoogleTest's two variables | pytest-xdist lost: its workers would share one set of cores, which CTest must hold until the last has ended |
+| the long scenarios get four benches, not two, and the short ones three, not one | they are 600 s and 66 s of scenarios |
+| the audit's full host no longer runs alone | it held 32 cores for 90 s and used eight. The simulator's full hosts have always had neighbours |
+| the fuzzers are built in batches of 6 files, not 18 | the longest compile fell from 227 s to 95 s |
+| tests start in the order of their core-seconds | in the model, starting the longest first left four-core VMs to the very end, which cost about a minute. Any order that counts width did as well, within 5 s |
+
+### clang-tidy
+
+Since version 22 its checks skip the system's headers. Debian has it.
+
+| CPU seconds, side by side | 19 | 22 |
+|---|---|---|
+| src/daemon/event_log.cpp | 43.7 | 15.1 |
+| tests/storage/events/record_test.cpp | 34.8 | 8.3 |
+| tests/servo/sync/rig.cpp | 16.1 | 4.2 |
+| src/tools/cli/main.cpp | 9.9 | 2.0 |
+| all 495 files, on the overloaded machine | not run | 2,469 |
+
+We planted findings in a source file and its header, also in templates, lambdas, macros' arguments and specialisations of library templates. Version 19 reported 51, from 45 checks, 8 of them the static analyzer's.
+Version 22 reported 49 of those. We had expected all: `bugprone-forward-declaration-namespace` and `misc-confusable-identifiers` compare our names with the system's, and so went blind.
+With `--system-headers` they report theirs again. That second pass cost 55 to 90% of the first when it read each file alone, so it reads unity batches, in 925 s for the whole tree.
+Running every check on batches lost on paper: a batch hides a missing include, and the analyzer and some checks look only at the main file.
+
+Every check of version 19 still runs. Of the new ones, the eight that had findings are off, and so is one new option. Three new findings of old checks were false, and are marked.
+
+### What the model says, and what is left
+
+We replayed CTest's greedy order on those times, with the VMs' divided by 1.45, and with estimates from their scenarios for most live tests. CTest itself, given sleeps of those lengths, agreed within 1%.
+
+| | core-seconds | seconds |
+|---|---|---|
+| the build and the linters | 4,000 | 130 |
+| computing, with the tests that wait | 5,500 of CPU | 170 |
+| mixed | 19,000 held | 615 |
+| measuring, side by side | 12,000 held | 400 |
+| measuring, one at a time | | 130 |
+| all | | 1,445 |
+
+The same figures give 0.7.0's schedule roughly 2,250 s, where it took 1,980. So we expect about 21 minutes, and only a real run can say on which side of 20 it falls. The default tests take 117 s in the model, after a build of about 70 s.
+Held cores set the length now, not any one test. Each further cut puts a timed test nearer to other work:
+
+| not done | would save, s |
+|---|---|
+| start the mixed stage once the packages are built, with the other builds and the linters still running in the idle class | 165 |
+| hold three cores for a VM that judges SYNCED, and lend it the fourth | 70 |
+| give the light live tests two cores, not three | 50 |
+| let the crowds run beside light tests | 50 |
+
+### The real runs
+
+Each is `.ci/run` from a fresh clone, on 32 cores with no other work.
+
+| schedule | ccache | build, and linters before the tests | before the measuring stage | measuring | all, s | result |
+|---|---|---|---|---|---|---|
+| three stages | empty | 179 | 909 | 546 | 1,634 | 2 of 505 failed |
+| two stages, with the linters beside the first | the main build only | 31 | 769 | 465 | 1,266 | 506 passed |
+
+The model had said 21 minutes for the first, and it took 27. Its computing stage lasted 320 s, not 170, and held a third of the cores. The two failures were one bug of a test's harness, which both sanitizers found.
+
+**Two stages.** We took the first of the cuts above. All of 0.7.0's untimed tests had passed beside idle-class compilers on an overloaded machine, so only the measuring stage needs quiet. With the real durations, and a few more tests that only wait, that saved about five minutes.
+One of those, `events_random_faults`, could then not be judged: with every core busy the hypervisor took 15 s from it. It went back among the measuring tests.
+
+**The cache.** We had taken the second run for a warm one. But five of the six builds missed the cache: the sanitizers' because `-g1` puts the folder into the key, and the packages' because they did not use it. They took 100 CPU-minutes, and the VMs waited 219 s for them. All now share it.
+
+**What limits it.** The tests hold 33,000 core-seconds, which is over 17 minutes of 32 cores, and use under half of that. Two minutes of it are five crowds that run alone. With an empty cache, the builds add 130 CPU-minutes, and 20 minutes is out of reach.
+The three other cuts above would save about three minutes, but each puts a timed test on a core that another uses. We chose steadiness.
+
+**With a warm cache** a third run took 1,135 s, and 2 of 506 failed. Neither is traced to its end.
+
+- `cli_capture` saw a request received 525 ns after its Sync was sent, while it shared cores with other tests. It has cores of its own again, as in 0.7.0, but that is no cure: it then failed 2 runs of 104, against 0 of 80 with the programs of 0.7.0. That is too few to show a regression. The cause was found later. One responder cannot give that order, since it drops an answer whose stamps are out of order. But two may answer one request, and the guest may take the first one's Sync and the second one's Delay_Resp, which is sound. It showed once in 137,000 exchanges with four responders, and never in 67,000 with one. The test keeps its assertion, and runs one responder.
+- A case of `events_old_handles` killed its guest 0.1 s after the launch, and the host logged no stop. A stop is logged as a dropout, so a guest that dies before its first SYNCED report has none. That this guest had made none is inferred: eight that had, and were killed within 0.3 s, all got their line. The case now waits for that report.
+
+**With the tests of the new platforms** there are 523. A run from a fresh clone, with a partly warm cache, took 1,237 s, and `scripts/test` took 98 s. The next took 1,166 s. Each met one race that 0.7.0 has too.
+
+- A case of `page_faults_together` deleted a state folder that no agent had yet made. Its agents live for 0.3 s each, and the disk was busy with the builds. It now waits for the folder.
+- Three cases of `agent_epochs` have a stand-in for the agent, which reads a request with one `recv` and closes. The command sent the newline in a write of its own, which could come after that. It now sends the line whole.
+
+In the second, `live_churn` also failed, because the simulator struck a fault 1.7 s late. Every promise held, and no guest dropped out. We then ran its scenario twice with each release, while the hypervisor took 14 to 22% of the machine.
+Faults came at most 0.45 s late with today's programs, and 2.5 and 10.6 s late with those of 0.7.0. So stolen time is the likely cause. The test is unchanged, and can fail again on such a machine.

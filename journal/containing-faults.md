@@ -1,6 +1,6 @@
 # Keeping one resource's trouble to itself
 
-Each of these stopped a whole host's time, or made a healthy program look dead. `tests/host/test_resources.py` has a test for each.
+Each of these stopped a whole host's time, or made a healthy program look dead. `tests/daemon/test_resources.py` has a test for each.
 
 | Fault | Cause | Fix | Not chosen |
 |---|---|---|---|

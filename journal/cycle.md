@@ -61,3 +61,18 @@ The backup does better than the trial's 0.18%, probably because it aims its medi
 - At first it raced whenever it woke early, and could win while cold: 7.7% of firings were over 1 µs late, against 1.6% for one thread. It now leaves the other
   thread 10 µs. That gave 4.0% against 1.7%, in another run.
 - It sleeps in slices of 10 ms, since the other thread watches for markers. At 100 Hz it adds 0.4% of a core, where a thread with the usual slices adds 6 to 7%.
+
+## Rates
+
+Sampled values at 4,800 Hz have no period in whole nanoseconds. One of 208,333 ns slides by 1.6 µs each second.
+
+| option | verdict |
+|---|---|
+| A period in fixed point | Not built. It slides more slowly, but tick 0 still leaves the top of the second |
+| A second kind of cycle | Not built. It would repeat the rules for disruptions, private epochs and the descriptor |
+| **So many ticks in a span of whole nanoseconds** | Chosen. A period is one tick in a span, and a rate is many in a second |
+
+The cycle now keeps ticks' numbers where it kept their times, so `missed` is a difference. Splitting a time into whole spans and a rest keeps the arithmetic in 64 bits.
+The descriptor's timer must be set for the next tick itself. One period on is 1 ns out at every third tick, and the timer would then be set again between the tick and its caller.
+
+`CycleOfARate.DISABLED_IsExactAtNearlyEveryTickOfADay` took 414 million ticks in virtual time, through 24 markers, on the reference and again on TAI. Each was on time, and where the formula says. The usual test follows one second of each hour.

@@ -64,7 +64,7 @@ Four gain little more, and would make a herd of a host of 256. In a noisier run 
 | lingering | 256 on 4, CPU, % | 36 to 42 | 43 to 50 |
 | the relief at the end of a turn | 896 on 7, CPU, % | 109 to 124 | 120 to 132 |
 | the calls | `goal-own/loops/busy`, guests of 24 that were never SYNCED | 0, 0, 0 | 19, 20 |
-| scattered answers to calls | tests/host/test_real_time_loops.py, once | passes | one case is not SYNCED in 3 s |
+| scattered answers to calls | tests/daemon/test_real_time_loops.py, once | passes | one case is not SYNCED in 3 s |
 | the head start | `goal-own/loops/busy`, a restart, s | 0.55, 0.75, 1.04 | 0.55, 1.03, 1.59, and one run had a dropout |
 | the mover | a crash under a task that never yields, once | ends within 0.4 s | does not |
 | the loan to the main thread | its test of trapped responders, twice | passes | passes |

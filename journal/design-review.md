@@ -141,7 +141,7 @@ No fault was found in the cycle, the waiter or the rescuer.
 | the rest | 6,368 | 6,712 |
 | all | 24,340 | 26,935 |
 
-The release was meant to delete about as much as it added, and it did not: it added 6,407 lines and deleted 3,812. `src/clock` alone is smaller than it was, at 3,299 lines, but only because
+The release was meant to delete about as much as it added, and it did not: it added 6,407 lines and deleted 3,812. `src/clock/page` alone is smaller than it was, at 3,299 lines, but only because
 the writer has moved out. The growth is features: the cycle, the rescuer, the responders, transient VMs, and surviving a file that is cut short.
 
 The review found almost nothing to delete. Linked with `--gc-sections` at `-O0`, the three programs and the library leave no function of the product unused. A search for fields that are

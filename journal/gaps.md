@@ -5,7 +5,7 @@
 On a full host the daemon and a guest both run only now and then. In traces made beforehand, even the worst guest of 0.3.0 had 6.5 good rounds a second, but 58% of its gaps were over 58 ms.
 Each such gap restarted acquisition, which needed 100 ms without one. So a guest with a bound of 90 ns stayed in HOLDOVER for good.
 
-We went through every part of `src/sync` for the same fault:
+We went through every part of `src/servo/sync` for the same fault:
 
 | part | what a gap did | now |
 |---|---|---|
@@ -22,7 +22,7 @@ The proof needed nothing: a gap only lengthens the span that it rests on.
 
 ## Results
 
-`tests/sync/gaps_test.cpp`, in virtual time, gives lone rounds that are 10 to 300 ms apart, drawn evenly on a logarithmic scale. The round trip is about 400 ns.
+`tests/servo/sync/gaps_test.cpp`, in virtual time, gives lone rounds that are 10 to 300 ms apart, drawn evenly on a logarithmic scale. The round trip is about 400 ns.
 The table has the time to SYNCED from a boot or a marker, over both kinds of oscillator, with the daemon or the agent held.
 
 | | median | 90th percentile | worst |
@@ -58,4 +58,4 @@ in the first seconds after a boot, and it took `assumptions/not-shared.toml` pas
 - That an estimate from three quick rounds is near enough. Live, clocks overshot by 256 and 343 ns; with 1.5 µs of jitter one way, 6 of 300 virtual hosts did. Until the twelfth round a clock now goes at most 200 ns in from
   the edge that it came along, which the proof shows to be safe. Then none of 600 hosts overshot, and the furthest got 145 ns past. It need not wait for those rounds to be SYNCED.
 - That useful rounds could be forgotten whenever the margin had run out. A path with no margin then forgot them at every round, and one lucky sample was enough to enter.
-- That the policy should slow an unanswered guest to 32 rounds a second. It cannot tell a busy daemon from a dead one, and a restarted daemon was found 24 ms later. It goes to 64, and `src/rounds` does the rest.
+- That the policy should slow an unanswered guest to 32 rounds a second. It cannot tell a busy daemon from a dead one, and a restarted daemon was found 24 ms later. It goes to 64, and `src/servo/rounds` does the rest.

@@ -141,7 +141,7 @@ Every first reading was SYNCED. That is not changed, so a run by hand does not s
 ### Wrong guesses
 
 - **That the run-out was cut to 130 ms only to outlast the judge,** which watches for 100 ms. With the watch at 300 ms, both files in `experiments/resumes` still held on 100 hosts each. 0.1.0 had 646 breaches.
-- **That `stalled-slews.toml` would show the step that 0.1.0 could make.** It passed there too: random stalls seldom hit a few instructions. Only `tests/clock` shows that fix.
+- **That `stalled-slews.toml` would show the step that 0.1.0 could make.** It passed there too: random stalls seldom hit a few instructions. Only `tests/clock/page` shows that fix.
 
 ### Tests, rules and targets that changed
 
@@ -164,7 +164,7 @@ Every first reading was SYNCED. That is not changed, so a run by hand does not s
 ### After the change at boot
 
 On `44702fa`, run once each, the whole check (16 scenarios, 735 million readings) had no breach and no dropout, and 100 virtual hosts with random faults (seed 66371184) held every promise.
-A sweep of faults during a boot in the `tests/sync` rig found a regression at 4 Hz: after a wide path narrowed, 1 of 40,000 boots took just over 3 s, where `ee040c3` took at most 1.25 s.
+A sweep of faults during a boot in the `tests/servo/sync` rig found a regression at 4 Hz: after a wide path narrowed, 1 of 40,000 boots took just over 3 s, where `ee040c3` took at most 1.25 s.
 The run-out starts again whenever the clock is 100 ns outside the interval, so the new wait has no limit. In a trial that ended it after 1 s of evidence, the same boots took at most 1.26 s.
 
 On `72d97b4`, which has that limit, run once each, the whole check (16 scenarios, 743 million readings) had no breach and no dropout, and its slowest recovery took 0.59 s.

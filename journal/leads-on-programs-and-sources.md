@@ -28,7 +28,7 @@ The testers of 0.6.0 left suspicions that they had no time for. This is what cam
 | A host that is locked 23 ms from its grandmaster is `healthy` | No promise names a limit. The offset is shown and exported, and is right |
 | A fed guest whose clock is set back by 5 s stays wrong for 5.7 s | Shown, and [open](bugs/fed-clock-stays-set-back.md). The cause is in chronyd |
 | A rarely sampled reference clock is `lost` at times | As the manual defines it, and on the safe side |
-| With timemaster, `auto` asks only chronyd | Its answer is true, and names chronyd. `ptp4l:SOCKET` asks the other |
+| With timemaster, `auto` asks only chronyd | Its answer is true, and names chronyd. Since 0.8.0 it [asks the ptp4l behind chronyd too](grandmaster-quality.md) |
 | A hung chronyd passes for fed; the kernel's error does not grow in a suspend | Both were shown and fixed |
 | `CotimeGrandmastersDiffer` has no `instance` | It is about several hosts |
 | A scrape that meets the daemon's stop gets 200 with no series | True by reading, and it would raise `CotimeGuestGone`. It now fails with 500. No test forces that instant |
@@ -36,7 +36,7 @@ The testers of 0.6.0 left suspicions that they had no time for. This is what cam
 
 ## The dialogues, against the programs' source
 
-We read src/host/source_dialogues.cpp and the feed's sample against Debian's linuxptp 3.1.1 and chrony 4.3, and found no mistake.
+We read src/daemon/utc/source_dialogues.cpp and the feed's sample against Debian's linuxptp 3.1.1 and chrony 4.3, and found no mistake.
 
 | what | where |
 |---|---|

@@ -85,7 +85,7 @@ The lane's errors seem to differ by chance. Six runs before these changes had it
 
 ## Each mechanism, switched off again
 
-We hoped that streams had made some of `src/sync` needless. This is before the changes above, in virtual time from seed 1. No row broke a promise.
+We hoped that streams had made some of `src/servo/sync` needless. This is before the changes above, in virtual time from seed 1. No row broke a promise.
 A cell has the dropouts (avoidable ones), then the worst guest's mean time outside in s, p99 error and worst error in ns. An empty cell is unchanged.
 
 | without | 128 drawn paths | 96, shared | 24 harsh hosts | 4 of ferrowind | unit tests that fail |

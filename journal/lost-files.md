@@ -3,7 +3,7 @@
 ## The problem
 
 The page before the ceiling had five mechanisms for a lost page or region: a copy of the last entry in `PATH.last`, a second in `PATH.lost`, a handover, old pages that the agent stopped and then raised in each round, and ties that were inherited.
-Each worked out how far readers might have got. With the writer, that was 1,700 lines in `src/publish`, and testers kept finding sequences that passed between them. See [page-and-region.md](page-and-region.md).
+Each worked out how far readers might have got. With the writer, that was 1,700 lines in `src/clock/publish`, and testers kept finding sequences that passed between them. See [page-and-region.md](page-and-region.md).
 
 ## The rule
 

@@ -131,6 +131,35 @@ guests' series, since they must name guests or count them now, and they are the 
 
 Debian has no Grafana package, so the dashboard's queries have been run but it has never been drawn.
 
+## A scrape of thousands of guests
+
+A trial of 0.7.0 found that a scrape of 2,400 guests took 26 times as long as one of 240. We first suspected the watch on heartbeats, which looks each guest up by name. But with blank regions,
+which have three series each, the ratio was 4.7. It showed only once each region had a report: the library's objects for 100,000 series were all built before any was turned into text.
+They are now turned into text 2,048 at a time. Here are medians of 15 scrapes, in ms, of a real daemon whose regions each held a copy of one report. The two versions took turns, on 2 cores of a machine that was busy compiling.
+
+| run | 0.7.0: 240 guests; 2,400; ratio | now |
+|---|---|---|
+| 1 | 13.2; 214; 16.2 | 17.3; 143; 8.3 |
+| 2 | 13.5; 123; 9.1 | 13.3; 136; 10.2 |
+| 3 | 12.7; 159; 12.5 | 14.5; 124; 8.6 |
+| 4 | 13.7; 155; 11.3 | 15.9; 145; 9.2 |
+| 5 | 15.2; 175; 11.5 | 14.7; 149; 10.2 |
+
+We never saw 26, and the noise is nearly as large as the gain. `bench/fleet_metrics/at_scale.py scrape`, whose reports keep changing, gave ratios of 8.1, 8.7, 8.7 and 7.9.
+What is left is linear, and `perf` puts over a third of it in the library's output stream and `printf`. Writing the text ourselves would save that, but a host of 24 guests takes about 2 ms, so the library stays.
+
+## The agent's version
+
+The report has no spare word, so the version has a record of its own in the region. An agent of 0.7.0 writes none, and after a downgrade it leaves its predecessor's in place. So the record has the agent's id,
+and counts only beside a report with the same one. Otherwise the version is `<0.8.0`, which is true of every agent that does not say.
+
+It is three numbers, since text from a guest would reach terminals. As a label even numbers let a hostile guest make a new series at each scrape, so all that are above the daemon's own share one label.
+
+## "stale 13, stalled 14"
+
+`status` showed that on healthy rows. They are two reasons for discarding an exchange, which every guest has, but `stale` is also the status of a dead agent. The host's table now has the version in that column.
+A guest's own detail says "late reply" and "slow exchange". The names in the JSON, the metrics and the event logs stay, since programs read them.
+
 ## Reboots that no scrape saw
 
 **The problem.** After a host's power cut, the independent check missed `CotimeGuestRebooted` for 5 of its 24 guests. The rule was `resets(cotime_guest_rounds_total[5m]) > 0`.

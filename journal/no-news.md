@@ -15,6 +15,7 @@ No guest's files can show that another's are missing. So the daemon records how 
 That one comparison covers a full disk, a restore that is half done, a power cut, a log that was tidied away, and a guest whose agent never ran. The writes need no order and no flush.
 
 A roll has gaps while no daemon runs, and after a restore. The folder of regions closes most of them: its own date of change proves that nobody has come or gone since. So a plain restart costs nothing.
+Its entries are [ordered by the uptime](bugs/second-pass-fills-a-gap-in-the-roll.md), so no step of the system clock can fill a gap.
 
 | option that lost, on paper | why |
 |---|---|
@@ -40,4 +41,4 @@ Between two boots only a step to before the last look shows.
 
 **Cost.** One more small write every 4 s, and a `stat` of each log as often. The host's verdict is unknown for a second or so around each coming and going.
 
-**Tests.** tests/events/test_all_clear.py draws the order and the details of 13 faults, and asks both commands in six ways. It counts the tenths of a second that both clear, in three stretches with no fault within 10 s. No part of those may be bad or have a line, nor may any stretch that a guest's audit calls good. It fails on 0.6.0. tests/events/verdict_test.cpp draws claims, and shows that a window with no line is clear just if it is good.
+**Tests.** tests/storage/events/test_all_clear.py draws the order and the details of 13 faults, and asks both commands in six ways. It counts the tenths of a second that both clear, in three stretches with no fault within 10 s. No part of those may be bad or have a line, nor may any stretch that a guest's audit calls good. It fails on 0.6.0. tests/storage/events/verdict_test.cpp draws claims, and shows that a window with no line is clear just if it is good.

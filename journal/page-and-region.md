@@ -85,5 +85,5 @@ One mapping holds the page, the region and vmclock at fixed offsets, so a read n
 | `cotime_stamp_now` | 12.2 ns | 12.3 ns |
 
 A review expected the redesign to delete 500 lines. It added about 430. The four mechanisms went, but three things came that the review had not counted:
-the ending of a page in order, surviving a cut file, and knowing that a boot has had a page. The agent's side then moved to `src/publish`, because it needs
+the ending of a page in order, surviving a cut file, and knowing that a boot has had a page. The agent's side then moved to `src/clock/publish`, because it needs
 glibc 2.35 and had been built into every libcotime.

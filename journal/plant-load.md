@@ -78,3 +78,35 @@ Both cases came in the first run of a series, so a flush behind a fresh build is
 The quiet benchmark still had a crash that came a second late, in 2 runs of 6, and reported no slow death in either. So the delay may lie in the harness.
 We timed each of its steps: reading the CPU time, the kill, the end, the reaping, the start and the next launch. In 420 crashes with 512 guests on another VM, none was over 77 ms late, and no guest dropped out. The cause is still not known.
 The pauses that followed those two runs took 0.36 and 0.62 s, which is over the target. The first ran beside a build. The [memory of gaps](entering.md#remembering-the-gaps) may have a share in that, and was not measured apart.
+
+## The late crash, found
+
+We timed each step again, and this time also noted whether the harness had run, waited for a core, or been blocked. One of 62 deaths gave: "reaping the daemon took 0.39 s, ran for 0.38".
+So the harness was not waiting at all. It was spinning inside `wait`, at its real-time priority, after the daemon's pidfd had become readable. That is why no slow death was ever reported.
+
+We infer the rest, since we have no stack of it. Reaping removes the process's entries in `/proc`, and retries while one of its last threads is removing its own. The harness has just preempted that thread, which may then run only when the kernel next gives normal tasks a turn. That takes up to a second.
+A small program that killed and reaped 3,642 children in this way, on two cores, did not repeat it.
+
+The harness now leaves a killed daemon unreaped until the host ends. The simulator still reaps at a real-time priority, so it can still lose a later fault in this way. No run has shown that since the changes below.
+
+## Faults that strike 512 guests
+
+One thread spent about 0.2 ms on each guest to pause it, 0.5 ms to cut its power and 0.6 ms to boot it. Three things changed together:
+
+- The daemon is stopped first and killed last, so the applications' signals no longer wait for its death.
+- The steps that walk process trees and make files are shared out among threads, one for each 32 guests.
+- Every guest's files are made before any agent starts. Before, the simulator queued behind booting agents for [the lock on the regions' folder](where-the-time-goes.md).
+
+| the latest fault, ms | to begin, before | after | to end, before | after |
+|---|---|---|---|---|
+| 128 guests on 2 cores: a pause | 22 | 8 | 22 | 13 |
+| ... a power loss | 65 | 8 | 74 | 39 |
+| `plant/boot`, 512 on 32 | 160, 443 | 147, 26, 92 | 1,106, 310 | 140, 121, 135 |
+
+The runs of 512 were on a VM whose own host took 5 to 15% of its cores away, so they are upper limits. One of the two runs before, and two of the three after, broke the 3 s of a boot there. The later runs also had other changes to the agent.
+Guests now really boot together, which is harder on them. **A power loss still ends over 100 ms late.** One thread still sends the four signals that start each guest, and we did not measure its share.
+
+## 512 busy guests to a core
+
+The row `dense/512-to-a-core` had never been run. Its first run gave no output in 190 s. We think that `cotime status` or `mark` waited for the lock on the regions' folder, whose holder waits seconds for each turn on its core.
+A benchmark now ends when its host has not booted in 20 s, and counts the guests that never were SYNCED. With own oscillators the row then took 34 s, and none of 0.7.0's 1,024 guests was SYNCED.

@@ -28,8 +28,8 @@ Dropouts come first, so we pay in time outside SYNCED. On a quick path recovery 
 | lines / named constants | 0.2.0 | now |
 |---|---|---|
 | the policy; before, admission, approach, the reserve and their round | 432 / 43 | 483 / 14 |
-| all of `src/sync` | 2,177 / 119 | 2,703 / 85 |
-| the timing path: that, `src/rounds`, both timing loops, the exchanger, the server and their schedules | 3,677 / 168 | 4,245 / 117 |
+| all of `src/servo/sync` | 2,177 / 119 | 2,703 / 85 |
+| the timing path: that, `src/servo/rounds`, both timing loops, the exchanger, the server and their schedules | 3,677 / 168 | 4,245 / 117 |
 
 So there are far fewer thresholds, but no fewer lines. About 500 of the new ones are new work: the shared oscillator, failed assumptions and epochs.
 

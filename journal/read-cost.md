@@ -70,3 +70,31 @@ The handle's copy now holds those constants, and each word is loaded where it is
 | the batch at the 90th percentile | 1.86 (1.70 to 2.06) | 1.63 (1.51 to 1.80) |
 
 Those are the median and range of nine processes, three at a time in alternating runs on a busy EPYC VM. Each timed 601 batches of 10,000 calls. The VM does not show which of its CPUs share a core, so the cause is still an inference.
+
+## Members that share a word
+
+Exact order makes each member's read fetch a word that another core wrote last. The read loaded it before the counter's fence, so the miss and the counter came one after the other. The aim was 110 ns for four members at 50,000 reads a second.
+
+The variants were loaded into one process, and took turns in short batches on four vCPUs of a busy AMD EPYC VM. `clock_gettime` took 24 to 27 ns. The host moved those vCPUs between near and far cores, so each pair of cells is from two runs, one of each kind.
+A paced read's time is a mean, and includes 21 ns for timing it.
+
+| variant | four paced members, ns | four that only read, ns | one thread, over `clock_gettime` |
+|---|---|---|---|
+| 0.7.0 | 126, 185 | 99, 164 | 1.42 |
+| Prefetch the word and the ceiling, and still load the word before the counter | 121, 179 | 97, 161 | 1.43 |
+| **Prefetch them, and load the word after the counter** | 98, 144 | 107, 206 | 1.42 |
+| A model with only the word and the counter, in 0.7.0's order | 80, 127 | 92, 135 | 1.09 |
+| The model in the new order | 60, 104 | 99, 146 | 1.09 |
+
+We had guessed that a prefetch for writing would spare a second miss at the swap. Alone it gained nothing (168 against 168 ns, and 209 against 199).
+
+A word that is loaded late may hold a later time from a read that overlaps this one. The quick read cannot tell that from a jump back, so it leaves both to the careful read, which keeps the old order. It therefore never lowers the word.
+The price falls on threads that do nothing but read, which is what observers are for.
+
+The first version loaded the word after the read's last look for a lost file. A cut at that instruction gave zero, which hides a jump back within the quantum, so a member could have read below another.
+20,000 histories with both faults did not find it. A review did, and `tests/model/latest.pml` confirms it. The load now comes just before the ceiling's, and 20,000 fresh histories of each of the 34 kinds then passed.
+
+An observer was slower than a member, 1.58 against 1.42, and we had not known why. With no member reading, the ceiling stays low, so each of its reads took the way that is meant for once in a quantum. It now costs 1.44.
+
+**One thread still misses its goal of 1.25 on that machine.** The limit is the locked swap, which waits for the whole read before it. With a plain store in its place a read cost 1.29, and 1.21 with the rare calls taken out too. Taking out only those calls gained nothing.
+A plain store would lose the order among an observer's threads. A word of its own for the first thread would keep it. That has not been tried, since it would need a second word in both kinds of read, help no member, and by that figure still miss the goal.

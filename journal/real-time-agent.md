@@ -58,7 +58,7 @@ Except where a figure is given, these come from the kernel's source and were not
   The rescuer itself takes no lock and allocates nothing.
 - **No RLIMIT_RTTIME.** Its count starts again only when a thread wakes as a real-time thread, so it could add up over many loans and kill a healthy agent. The rescuer lends one less than its own priority, and so can always take it back.
 - **The watchdog stays at normal priority.** While it is starved, so is systemd, and a kill would only lose the agent for good.
-- **The rescuer wakes about once a second** on a settled shared oscillator. To pay for that, the watchdog now looks once a second there, not twice.
+- **The rescuer wakes about once a second** on a settled shared oscillator. To pay for that, the watchdog now looks once a second there, not twice. [Later](idle-agent.md), both stopped waking while rounds are kept.
 
 ## Wrong guesses
 

@@ -50,7 +50,7 @@ We also thought that `Check::kUnset` lets a confined reader go back to UNSYNCED.
 |---|---|
 | The record and ledger of events, and the daemon's handover | `events`, as before |
 | Replies of ptp4l and chronyd | `source`, as before |
-| Streamed corrections | `server` writes over them. `tests/transport/stream_test.cpp` tries every damage to two adjacent bytes |
+| Streamed corrections | `server` writes over them. `tests/protocol/transport/stream_test.cpp` tries every damage to two adjacent bytes |
 | Times, windows, periods and signals on command lines; `time_source`; the ELF and `#!` headers that `cotime run` reads; QEMU's arguments in a definition | `commands`, new |
 | `COTIME_RUN`, and the ledger that a program can write | `run`, new |
 | The ceiling, the region's note, `last-page`, 0.5.0's copy of the last entry, and lines of `/proc` | `clock_files`, new. It damages the note, and forges none with a right checksum |
@@ -106,7 +106,7 @@ Every run failed. No reading lay outside its bound or went back, and no dropout 
 
 | alarms | what happened | judgement |
 |---|---|---|
-| 8 of `audit_good`, in two guests | The page's folder was lost around an agent's death. Both audits said good while the starved reader was not SYNCED for 2.4 and 2.8 s, and the sealed one never again | A false good. It seems to be the limit [after a lost page](../docs/reference/audit.md#what-good-does-not-cover) |
+| 8 of `audit_good`, in two guests | The page's folder was lost around an agent's death. Both audits said good while the starved reader was not SYNCED for 2.4 and 2.8 s, and the sealed one never again | A false good. It seems to be the limit [after a lost page](../docs/reference/audit.md#what-good-speaks-for) |
 | 3 of `fields`, in one guest | A paused guest lost its page's folder and region, with no daemon. Its readers took private epochs, then were SYNCED in the old epoch for 0.44 s | **New; cause not traced.** Their bounds held. It resembles [a known bug](bugs/synced-on-lost-files.md) |
 | 1 of `runs_on` | Region and page's folder were lost with no agent. The starved reader, which could not follow, stood for 3.70 s | **Open.** The manual lets it stand; the check allows 2 s |
 | 10 of `left_behind` | A copy 22 ms old was written over the page, and the epoch went on. The sealed reader later followed a new timescale | The rig's: it takes the page for lost |

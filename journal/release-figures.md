@@ -162,7 +162,7 @@ breaks or an answer is wrong; a missed target is only printed. Each heading name
 
 **Method.** The machines are 32-vCPU AMD EPYC (family 25) cloud VMs that ran nothing else. Their hosts did: a VM's CPUs waited from 0.2 to 710 s in all during one run, and no run of these commits is left out.
 Simulated hosts of 24 guests ran side by side, on 4 or 8 cores each. Virtual time, the soak and most outages ran on a busy VM of family 26.
-Unless stated, every row was measured at commit 5b42fe6. The release adds three small changes in `src/sync`. After the first two, at 524324b, we repeated 11 of the 15 `ferrowind` rows, `outage`, `peers`, `cpu/24`,
+Unless stated, every row was measured at commit 5b42fe6. The release adds three small changes in `src/servo/sync`. After the first two, at 524324b, we repeated 11 of the 15 `ferrowind` rows, `outage`, `peers`, `cpu/24`,
 virtual time, and parts of `recovery`, `hidden` and `uneven`; ranges cover both commits. Only the model's silent row was measured after the third, at 0702cd1.
 
 Settings are the defaults unless a row says otherwise, and guests are processes. A figure is the worst guest's, as the range of three or more runs with fresh seeds. Misses are in **bold**.
@@ -394,7 +394,7 @@ Ten minutes of 24 guests take 9.47 to 13.3 s to simulate with 400 events, and 9.
 | a marked stop, a daemon's restart, a guest's suspend | 0.15 to 0.20 |
 
 With the shipped [chrony configuration](../docs/guide/chrony.md), an emulated guest's system clock stayed within 143 ns of cotime's UTC, by comparisons good to about 270 ns. It was back within 1 µs
-0.89 s after a marked pause (`tests/utc/test_chrony_in_vm.py`, once, at commit 880e8e6).
+0.89 s after a marked pause (`tests/daemon/utc/test_chrony_in_vm.py`, once, at commit 880e8e6).
 
 ### One Prometheus for 400 hosts
 

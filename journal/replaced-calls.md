@@ -38,7 +38,7 @@ So each process with a loop locks one byte of the ledger's file, and the command
 
 ## The test by difference
 
-tests/run/test_drawn.py draws programs of threads, loops, timers, forks, execs, signals and timed waits. Each runs with and without `cotime run`, through markers and restarts of the agent.
+tests/library/run/test_drawn.py draws programs of threads, loops, timers, forks, execs, signals and timed waits. Each runs with and without `cotime run`, through markers and restarts of the agent.
 It found two faults in the new code: a new timer took over the report's line of a closed one, and a child died, by our reading because the command signalled it just after `exec`.
 Once its loops had pulses, one of 200 runs on crowded cores found a third: a sleep that a signal had interrupted was counted twice as off the schedule.
 Its faults alternate, so that each seed meets both kinds. Only a third of the seeds have loops that skip, so that the others can be held to one firing on each tick.

@@ -21,7 +21,7 @@ To measure the loss, we cut the catch-up from 20 ms to 20 µs, which is a step b
 
 We had expected the blind time to hide most steps, since a step is likeliest just after a hold. It hid none that the old rule saw.
 But the trial showed an older gap. That defect passed ferrowind.toml and counter-jumps.toml in virtual time, with or without the 200 µs, since two close readings must happen to span a step.
-Of the synchronizer's 240 tests one failed, and that one is about overshoot. tests/sync/steering_test.cpp now checks the pace of every size of catch-up directly.
+Of the synchronizer's 240 tests one failed, and that one is about overshoot. tests/servo/sync/steering_test.cpp now checks the pace of every size of catch-up directly.
 
 ## The simulator's daemon may take a real-time priority
 
@@ -48,7 +48,7 @@ The shipped scenarios and the drawn faults keep the packaged daemon's right, so 
 
 ## Two older changes
 
-**The lead late in a long outage,** in tests/sync/leads_test.cpp (4c4ecfd). The limit rose from 201 to 701 ms, and the time to be right again from 1 to 2 s.
+**The lead late in a long outage,** in tests/servo/sync/leads_test.cpp (4c4ecfd). The limit rose from 201 to 701 ms, and the time to be right again from 1 to 2 s.
 That is looser, not as strict. **Accepted,** since the old limit demanded a wrong answer: a clock that has drifted 700 ms ahead within its bound cannot stand 201 ms ahead and [keep order](bugs/marker-after-long-drift-loses-order.md).
 The new figure is the manual's 600 and 100 ms, the 2 s lie within the promised 3, and the case of a late agent keeps the old limits.
 
@@ -65,7 +65,7 @@ The floor was chosen after a live failure, though, and 5 slow guests in step go 
 | A herd must also show in the times at which rounds were due | It accuses less where the machine gathered the rounds, and more where the agents did. Accepted: a planted defect is caught |
 | The sleeps of a wait are counted on a stand-in for the timer | Accepted. The count on the real timer measured the machine |
 | UTC is expected to be SYNCED from the third look, not the second | Accepted. The old test [asked for the bug](bugs/step-passes-for-steering.md) |
-| The synchronizer's test of consent across a restart is gone | Accepted. tests/clock/test_faults_together.py restarts real agents |
+| The synchronizer's test of consent across a restart is gone | Accepted. tests/clock/page/test_faults_together.py restarts real agents |
 | The promises except a very wide envelope | Accepted. The bug was fixed first, and what is left follows from the settings |
 | They except an undated marker under a held alarm too | A weaker promise in place of a fix, on the argument that already covered an outage. We did not check that argument anew |
 
@@ -97,7 +97,7 @@ Another reader, who ran nothing, judged what came after 1576a59, and two files t
 | The tests that changed after 1576a59 | None that 0.5.0 had is looser. The new marks are on new tests |
 | An assumption that an exchange soon shows on which side of the truth a clock is | Taken out. Its proof shows only that a fix is costly, since the clock could first leave the wide proof. It would have excused preventable overshoots too. The bug stays a known issue |
 | An assumption that the agent may make a mount | Kept, and narrowed to the unprivileged owner that its proof covers |
-| `tests/clock/histories_test.cpp`: an idle handle may fall once for each consent that it has not met, where it could fall once in all | Looser, and accepted. The old rule was wrong, as history 500,431 shows. Each fall still needs a new epoch |
+| `tests/clock/page/histories_test.cpp`: an idle handle may fall once for each consent that it has not met, where it could fall once in all | Looser, and accepted. The old rule was wrong, as history 500,431 shows. Each fall still needs a new epoch |
 | `tests/packaging/test_unit_bugs.py`: three marks are off, and the test of a refused start waits for `failed` before it stops the unit | Accepted. A new case checks what a stop in mid-try leaves |
 
 ## The changes after 96a5feb
@@ -142,7 +142,7 @@ From f53ec575 on:
 |---|---|
 | The sampler on a margin of 20 ms needs 7 clean seconds of up to 40, not 4 of 7. A dropout with no stall fails it at once | Stricter on a quiet machine, and looser on a noisy one. **Objection:** a stall of 0.6 ms excuses the loss of a 20 ms margin. The skip now goes by the sum of stolen time over all cores, which the usual few percent can reach. The sampler also starts only after 0.1 s of calm |
 | `audit_good` passes over a gap whose last reading was called before the stretch | Looser by that reading's width, and accepted. Its status may date from before the stretch, and a new case checks both sides |
-| `tests/histories/guest.cpp`: a private handle's lead is not counted for each lift, up to where it may have read before a late bend | Looser, and accepted. The whole lead is still counted. The excuse goes by what a handle may have read, not by what it did read |
+| `tests/clock/histories/guest.cpp`: a private handle's lead is not counted for each lift, up to where it may have read before a late bend | Looser, and accepted. The whole lead is still counted. The excuse goes by what a handle may have read, not by what it did read |
 | Stopped controllers: no stop is allowed, where one was, and far shorter ones count. The mark is off for 94% | Stricter, with the same shares and lengths. All cases now skip on a kernel that stops no controller |
 | `drawn.cpp` excuses a repeated tick only while a slower loop skips | Stricter |
 | `test_all_clear.py` no longer excuses lost lines, and asks `events` about good stretches | Stricter. Its questions no longer draw from the faults' generator |
@@ -240,3 +240,109 @@ From 6970f86f to 5fb988c9, it did the same. It read nothing later.
 | The loop beside a deaf agent runs until it has asked, not for 1 s | Accepted. It has longer to ask, and the same limit on its stall |
 | `quiet_fork` wants two quiet looks, and waits for resting threads under AddressSanitizer too | Accepted. It is only set-up |
 | A VM whose region was deleted must get a `guest_stopped` line once its launch record goes, where it had to get none | Accepted. The VM has then ended. The old check is now made just before that |
+
+## The changes after 0.7.0
+
+A reader who wrote none of them judged these from the diffs and the bugs' files. The verdicts are model-labelled.
+It read the net change to `tests`, `scenarios`, `src/sim`, `.clang-tidy`, `scripts` and `.ci` from 9da0c2ea to ae894665, but for the fixtures and the new scripted tests of `cotime run` and of dropouts' causes, which it read in part.
+It ran only the tests that it mended and one new one, and nobody else has read those repairs.
+
+**Not every check is as strict as it once was.** Those marked *looser* below are not. For each, the reader accepts that the old check cannot pass without a worse bug, or could be failed by luck.
+
+### The twelve that 0.7.0 had loosened
+
+Each is compared with 0.6.0 (b732e95c), or with its first form.
+
+| | check | verdict |
+|---|---|---|
+| 1 | No avoidable dropout on the slowest live path | **Looser, and accepted.** The untraced allowance is gone, and its cause is [fixed](bugs/lucky-guest-enters-too-soon.md). But any number of early dropouts are excused if the exchanges before the entry called for it, which no agent can avoid. Any silence of 90 ms begins the 3 s again, which widens that excuse. Virtual time allows none on 100 seeds |
+| 2 | The sampler on a margin of 20 ms | As strict. No unexplained lapse is allowed, and the cause has a scripted test |
+| 3 | A stall excused any step of the clock | Stricter. The steps are exact, on scripted time |
+| 4 | A bound during a slew | As strict: 40 ppm and 10 ms again, and 300 ppm too. Its price is that a first correction which no chronyd confirms passed in 0.7.0, and is now [an expected failure](bugs/unconfirmed-correction-takes-the-margin.md). A true bound comes first |
+| 5 | The fed clock in a slew | Stricter. The mark is at 20 ppm again, and 10 ppm must pass |
+| 6 | Settings of a tight timer | Stricter: at most 2 in 100 reads, where 49 passed |
+| 7 | A loop that speeds up | **Looser, and accepted.** It gains exactly 84 ms, where the first form allowed 62. That is the guide's budget, [whose first step became free](bugs/run-falling-period-gains-time.md) |
+| 8 | Three punctual loops, and a pulse's width | **Looser, and accepted.** [One clock cannot do the first, and the second needs two answers to one call](bugs/run-second-loop-finds-itself-late.md). The lateness is now asserted exactly |
+| 9 | A short loop's sleep; the alarm for a slow breach | As strict. The alarm has 6 and 10 s again. The sleep's window moved from 50-100 ms to 100-144 ms with the product's aim, and is narrower. The throttle's need, for which the test is named, is asked twice over |
+| 10 | Extra ticks in drawn programs | As strict. Only the pulses that the report counted are taken off |
+| 11 | The first epoch beside a held region; a guest that may never have stopped | The dropped case is back, but as an expected failure: **looser, and accepted,** since [its fix broke plain use](bugs/first-epoch-is-used-again.md). The reversed expectation is accepted, since it can only turn good into unknown |
+| 12 | Three fixes that were taken out | **Looser than while the fixes stood, and accepted.** Those gave a false bound, more late ticks and a false all-clear. Each test now asserts its limit. 0.6.0 had none of the three |
+
+### Other checks that ask less
+
+| change | verdict |
+|---|---|
+| A clock whose exchanges stop after one round of a recovery may stray by 15 ms in 30 s, where 0.6.0's test allowed 1 ms | **Looser, and accepted.** [No steering has both that and no overshoot](bugs/new-crystal-outruns-the-leeway.md), and only the second is promised. The new figure is held from both sides. Its price is [a late return after an outage of 23 minutes or more](bugs/long-outage-in-a-recovery-enters-late.md) |
+| The slow path with an absent daemon: no late recovery on 20 hosts became at most 1 in 150 on 500 | **Looser for those 20, and accepted,** though it was changed after it failed. The rate had not moved: 99 against 95 of 40,000. A rate of 1 in 100 passed the old test one time in five, and hardly ever passes the new |
+| `audit_knows` allows `unconfirmed` for an outage in which the clock drifted by half of its first bound | **Looser, and accepted.** It follows a fix for a false all-clear, and `audit_good` is unchanged. The product doubts only a drift beyond the whole bound, so needless doubt between the two goes unseen |
+| A step of the rate may cost a round trip plus its drift, where an expected failure asked for a round trip | A weaker promise in place of a fix. The formula is tested at five steps. The 400 ms of a steered reference became a formula likewise |
+| A stranded handle and a lost VM get series of their own, where expected failures asked for another status and for the VM's name | Accepted. They are other cures than the marks expected, and each raises an alert |
+| `test_dense_boot.py` and `test_dense_start.py` gave way to virtual time and a benchmark | **Objected to, and cured in part.** Nothing checked any more that real agents get there in the end. One boot of 64 does again. The start among 512 has no test, and its benchmark has not been run |
+| The test of a timescale record that lacks the steering was deleted | **Objected to, and restored.** The daemon still reads such a record, which 0.6.0 stored |
+| A guest in an earlier folder of regions was watched for 3 verdicts, not 20 s | **Objected to, and restored.** The daemon takes seconds to find a guest gone |
+| The longer trial of row 1 adds an expected failure: [a late return after a very short restart](bugs/quick-restart-meets-the-long-trial.md) | **Objection, which stands.** No old test is looser, but 0.7.0 kept the 3 s there. They were traded for fewer dropouts, which rank lower, and a fix is left to try |
+| The fix for an inherited watch was taken out, with a test of its own | Accepted. It made a child spin. The mark is as in 0.7.0, and now asserts that the parent's check is still right |
+| A region that is cut on a disk and put back has no test | Accepted. A cut in memory is fixed, and the mark has moved to a region that is moved aside |
+| The way back under libvirt starts from a fresh installation, and the purge meets a VM that was started, not restored | Narrower, and accepted. Two other tests go there and back, and the purge still meets a saved VM |
+
+### The rest
+
+| change | verdict |
+|---|---|
+| Deleted: the kept release, unfinished upgrades, 0.5.0's account, consent, `.last` file and agent, 0.4.0's saves and mailboxes, and the upgrade from 0.6.0 | They served only those programs. What their files checked of today's programs is in `test_installation.py`, `test_mixed_tools.py` and `test_release_upgrade.py` |
+| The mixed releases now meet 0.7.0 | Stricter. No application is restarted, and no dropout is allowed |
+| The rescuer's timing, two bugs of `cotime run` and three tests of cycles moved to scripted time | As strict or stricter. The worst case counts, where the best of several tries did |
+| The tests of `cotime run`, of lost regions and of the audit were regrouped, and helpers moved to modules | As strict. For `cotime run` we compared the syntax trees. A crash of `cotime audit` no longer reads as unknown |
+| A crowd's boot must be SYNCED within 3 s of its first exchange | Stricter. It had no limit |
+| Tests are dealt out to parts, and those that wait share cores | As strict. Each of the 28 pytest files with parts collects the same list under two hash seeds |
+| Nothing has dropped out of the run | Every test file is in CTest's list. Each name that 0.7.0 had and that has gone was renamed, replaced or deleted as above |
+| clang-tidy 22 | 252 checks for 228. The eight that are switched off did not exist in 19. Only three of the analyzer's models, which report nothing, have left the list |
+| All other changed tests | As strict, or stricter |
+
+### Expected failures
+
+86 tests of 71 bugs are marked, and `git grep 'known_bug(' tests` lists them. Each mark is strict, and `test_marks.py` rejects any other kind. Each test asserts a limit or a remedy outside its expected failure.
+The checkers allow three things by name: disorder after a loss, up to the counter's jumps and the time out of SYNCED; a slow return from an undated leap, up to twice its length and 3 s; and the due entry of row 1.
+
+| figure in the manual that no test held | now |
+|---|---|
+| A fed clock is over 1 µs off for up to 3 s | Asserted for the end of a slew, where it takes 0.8 s. The scripted feed stays 10 ms behind during a slew, so it cannot judge the start of one of 100 ppm or more |
+| 50 ms after a host's CPU comes online, or its TSC is withdrawn | Still not held to that. The second for a write to a register is |
+| A margin of 42 ms among 25 guests; 3 MB for departed guests' logs | Still not asserted |
+
+### What might fail by chance
+
+None of these was seen to.
+
+| test | why |
+|---|---|
+| The sampler on 20 ms | It has no allowance now. Its author saw no unexplained lapse in 600 starts, and each run makes seven or more |
+| The two marked tests of test_turns.py and test_stopped_controllers.py, and the starved agent's | Their bugs must show on live timing, so a faster machine could pass them. The first also needs a return within 3 s, with no excuse for stolen time |
+| test_machine.py, test_resources.py and test_hampered_readers.py | They keep limits of 2 and 3 s, but now share cores, beside builds |
+| test_vcpus.py, the agent alone after a write | It has the manual's second, in an emulator, and the agent looks every 0.9 s |
+| The feed's pace in test_chrony.py | A sixth of its gaps must be under 16 ms, for a sleep of 12.5. The limit was 50 for 25 |
+| The crowds' boots, the slowest live path and the full host's audit | The first two have new limits on fresh seeds. The last two have more neighbours |
+
+### The last changes, up to 58f2b12e
+
+These are model-labelled by another reader, who wrote none of them.
+
+| change | verdict |
+|---|---|
+| The checks that the reader above restored or added | Each only adds assertions, or brings back the earlier form |
+| The late return after a very short restart | Fixed, so the objection above is met. Its test is plain again, with the same seed and limit, and the judge counts silences from 400 ms again |
+| A stepped guest's leap is tested by a pause, and no longer by a step of its host | As strict. A real host that is stepped forgets its leap, so the old test asked for the wrong thing. That case has its own test now |
+| A fed clock settles within 1 s, where 3 s were allowed | Stricter |
+
+### Six changes that had no second reader
+
+The reader wrote none of them.
+
+| change | verdict |
+|---|---|
+| slack_test: slow rounds must reach the sleep of a 4 ms cycle, where it was 10 ms (cefa5c94) | Weaker, and accepted. The old test asked for a round to be put off by 9 ms, which breaks the promise that a jump shows within 130 ms. The new one still needs 2.9 of the 3.9 ms that are allowed, and a test beside it holds the 130 ms |
+| test_verdicts.py: a late signal is tried again (36e64e8a) | As strict. Only a try that sent no signal is repeated, and the first that sent one is judged. A wait that never lets the sender run fails |
+| rescuer_test: a lift within 1 ms of a loss of the core for over 5 ms is not counted (45f2c747) | As strict. The old limit of 10 allowed for those lifts without telling them apart. The others must now be fewer than 5 |
+| test_scheduling.py: the task that never yields starts just after the agent's look at its files (45f2c747) | Stricter. That is the worst moment, and only the set-up is tried again, never the measurement |
+| test_faults_together.py waits for the state folder before it kills the agent (d4d979b2) | As strict. A slow disk used to leave some cases with no folder by chance, and the case that deletes the folder does so every time |
+| test_capture.py captures from one responder (99390626) | Narrower, and accepted. Every assertion stands, but the order of two stamps was never promised of two responders. `Served.AResponderThatStallsAnywhereInAnExchangeGivesNoFalseSample` judges those. The capture of a late reader still uses the default daemon |

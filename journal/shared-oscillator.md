@@ -13,7 +13,7 @@ SYNCED after 1.5 s, and after three minutes claimed 1.7 ms where it was 2 µs of
 | The existing proof, given an envelope of zero | one piece of code | keeps a box around the polygon, and only 32 past samples |
 
 We thought through the polygon and did not build it, because the box already meets the limit that no proof can pass: with a best round trip of 400 ns it rides out
-twice the time that it has exchanged (`tests/sync/shared_oscillator_test.cpp`, at 8 and 128 rounds a second). One change was needed. Past samples had been
+twice the time that it has exchanged (`tests/servo/sync/shared_oscillator_test.cpp`, at 8 and 128 rounds a second). One change was needed. Past samples had been
 at most 400 ms apart, a constant chosen for the default envelope. The spacing now follows from the envelope, as sqrt(2 x width / drift), and so has no limit
 when there is no drift. Each sample is then a quarter further from the start than the last, and 32 of them span a ratio of 1,262.
 

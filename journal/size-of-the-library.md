@@ -1,6 +1,6 @@
 # Making the library smaller
 
-This goes on from [making the product smaller](size.md). It covers `src/library`, `src/run`, `src/records`, `src/transport`, `src/ptp`, `src/base`, and the daemon's watch on its clocks.
+This goes on from [making the product smaller](size.md). It covers `src/library/api`, `src/library/run`, `src/protocol/records`, `src/protocol/transport`, `src/protocol/ptp`, `src/common/base`, and the daemon's watch on its clocks.
 Much of that was written since 0.5.0, a feature at a time. So we expected pairs of designs for one job, worth some hundreds of lines.
 
 **That guess was wrong.** We took out 31 lines, and a split and new names put 16 back. Each larger duplicate that we removed had been buying speed.

@@ -28,7 +28,7 @@ So most of it is features that 0.5.0 lacks. Of the 41,406 lines, 26,383 are code
 
 ## A wrong guess
 
-We expected to find thousands of lines of repeated logic, hand-made plumbing and dead code, above all in the command, `src/vm` and `src/platform`. We found about 130.
+We expected to find thousands of lines of repeated logic, hand-made plumbing and dead code, above all in the command, `src/hypervisor` and `src/common/platform`. We found about 130.
 
 | search | result |
 |---|---|

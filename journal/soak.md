@@ -98,3 +98,56 @@ Each was run once on 0.4.0 and once with [a mark in each handle](bugs/handle-rea
 | 394405850 | The daemon was dead from 15.7 s, the regions were remounted at 19.0 s, and counters jumped back by 115 ms at 21.1 s. That marker has a date only if the agent copied the reference into its new region, which 0.4.0 does. Without one, each handle now stands at its mark |
 | 818062148 | Guests 0 and 1 lost their region inside a pause, with the daemon dead, and their page inside the next. The second marker met a clock with no bound, which stands ahead by its tie's allowance. A like history did show [a wrong tie](bugs/cut-region-spoils-the-tie.md), but after a cut. It has [since been reproduced](bugs/lead-after-two-pauses-and-lost-files.md) |
 | 3513871168 | Guest 3 lost its region inside a pause, and again at 24.4 s, and guest 4 at 20.2 s, just before the daemon's return. [A test has since confirmed](bugs/dropped-withdrawal-is-forgotten.md) the guess above |
+
+## Recorded histories before 0.8.0
+
+This soak records every answer of 24 guests under random faults for 60 s, and checks them afterwards. It ran on four cores of a machine whose load was 40 to 140.
+The programs were those of fc71b596 with the one fix below. Seed 550101 and the first of two runs of 918276 lacked that fix. Seed 602418 ran later, on 0e1353c8.
+
+| seed | faults | alarms |
+|---|---|---|
+| 602418 | ordinary | none |
+| 731904 | ordinary | none |
+| 550101 | ordinary | 1 `trust_ended_early` |
+| 885320 | ordinary | 2 `cause region_deleted` |
+| 264817 | ordinary, on `tai` | 2 `trust_ended_early`, and `audit_knows old_page` in 2 guests |
+| 417653 | lost files | 29 `below_synced`, 19 `stamp_lost`, 1 `cause guest_rebooted` |
+| 918276 | unmarked jumps | `widest_bound` in 2 guests (none after the fix), 1 `short_outage`, 1 `found_wrong`, 1 `cause contradiction`, 1 `cause region_deleted` |
+
+In all but the last, no reading was outside its bound, no handle went back, and no audit called a bad time good. Readings that are wrong after an unmarked jump are expected, and we did not trace those of the last seed one by one.
+
+### The traces
+
+| alarm | what the records show | verdict |
+|---|---|---|
+| `widest_bound`, 918276, guests 5 and 12 | Each had readings with no bound just as the agent found a leap: at 37.790 s and 8.310 s. The next ones had the leap's size as their bound, and so had the metric. A model that is found wrong loses its bound at once, but the next takes over a moment later | **The product's.** [Fixed](bugs/widest-bound-forgets-a-lost-folder.md) |
+| `short_outage`, 918276, guest 19 | Three jumps of about 6 µs passed for changes of rate, and each made the envelope four times as wide. Its status showed a step of 4 ppm after the second. The scraped margin fell from 1.9 s to 0.62, 0.18 and 0.05. A pause of 64 ms then outlasted it | The checker's. The 400 ms need the default envelope |
+| `found_wrong`, 918276, guest 14 | The counter leapt by 8.9 ms at 47.64 s, while the agent was down from 47.34 to 52.68 s. Readings were 8.87 ms off until 52.69 s, and the audit has just that stretch. The question's window cut it to start at 52.28 s, and the checker looked for a jump only within 1 s of that | The checker's |
+| `cause contradiction`, 918276, guest 2 | The counter leapt at 14.88 s with the agent down, and the next agent found that at 17.41 s. The checker looks only 1.5 s back | The checker's |
+| `cause region_deleted`, 885320, guests 2 and 5 | Their regions were deleted in reboots at 12.1 and 47.5 s. A host's `cotime status` was running from 11.8 to 17.7 s and from 47.0 to 63.6 s. A region that [anybody keeps for a second](bugs/deleted-region-passes-for-a-shutdown.md) counts as a running guest's. A `status` that we stopped for 2.6 s gave the same cause, also on 0.7.0 | A limit of the product. A shutdown is logged as unplanned |
+| The same, 918276, guest 15 | The region was deleted at 54.3 s. The times of `status` were not kept in that run, but the loop that runs it gave no scrape from 52.2 to 56.8 s | The same, by inference |
+| `audit_knows old_page`, 264817, guests 0 and 2 | Both were launched again on an empty folder while the daemon was down, which counts as a lost page. The search for holders rests about 5 ms for each of some 600 processes. `status` still had `old_page_in_use` at 73 and 78 s, and both folders were rid of `clock.old-*` by the end | As the manual says. The doubt lasted over 18 s on this machine |
+| `trust_ended_early`, 550101, guest 13, and 264817, guest 5 | Both cycles had a limit of 300 ns. The bound was 548 and 421 ns, 12 and 14 ms after a new agent began, on a proof that was 0.2 to 0.3 s old. The exchanges themselves were not kept, so we rebuilt the case: see below | Allowed after a new exchange |
+| The same, 264817, guest 21 | The cycle was on UTC and the daemon was dead. It was refused at 50.4164 s, and readers met a marker by 50.4167 s. With no daemon, `cotime mark` withdraws a settable host's time just before it raises the marker, and that ends the line to UTC. We saw that gap in 1 of 10 trials, of 30 µs, and in 2 of 10 on 0.7.0 | The marker's own first step. The checker waits for `disruptions` to rise |
+| `below_synced`, 417653, in 10 guests | All 29 readings were unbounded, in a private epoch after a loss, and not below the thread's run before. 24 were under 7 ms low. The other five were 39 ms to 1.9 s low, in guests 22 and 23, each by no more than its agent had been dead | [A listed limit](../docs/internals/clock-page.md#limits) |
+| `stamp_lost`, 417653, in 5 guests | In guests 12, 14 and 17, the stamps were from the last 6, 94 and 9 ms before a pause in which the region was lost. The others, in guests 14, 19 and 20, were from the last 12 ms of an agent or from its absence, in which the page was lost. Guest 19's new agent took 0.5 s to start, as its log shows | [The known limit](bugs/stamps-lose-their-bound-before-a-handover.md): no exchange had confirmed them |
+| `cause guest_rebooted`, 417653, guest 0 | The agent died at 34.8 s, and page and region were lost at 39.8 s, so the next agent counted afresh. The line has no length, so the checker did not look as far as the loss | The checker's. It accepts that cause after a loss |
+
+**Trust after a restart.** We marked guests, restarted their agents 60 ms after SYNCED, and watched a cycle with a limit of 300 ns.
+
+| the new agent's exchanges | trust ended early in | on 0.7.0 |
+|---|---|---|
+| none, with the daemon stopped | 0 of 176 | 0 of 48 |
+| quick | 0 of 144 | not run |
+| slow, on the daemon's core | 6 of 48, with bounds of up to 641 ns | 3 of 48, up to 644 ns |
+
+**Slow commands.** In seeds 264817 and 885320, `cotime mark` and `status` took up to 25 s. Both look through all processes while anybody has a deleted region, and `status` is then such a holder itself.
+One held region took a lone `mark` from 0.03 s to 0.3 s, on this version and on 0.7.0. We take the rest for dozens of them at once on busy cores. The checker counts a running `mark` as a fault, so its check of the 3 s was loose in those two seeds.
+
+### Causes and audits on the real programs
+
+We scripted 24 pairs of faults, and 16 changes between this agent and 0.7.0's, 14 of them during an outage or a dropout. No audit was good where a reader was not SYNCED, and 39 had the cause that we expected.
+In the other, the agent was stopped for 5 s right after a marker, and the dropout stayed planned. That is what happens, on 0.7.0 too, if the agent has yet to see the marker, since it then looks like a marked pause. If it has seen it, the cause is `agent_held_up`, where 0.7.0 said `daemon_silent` for a daemon that had come back.
+
+Plain use did not become unknown. We audited 240 windows around restarts of the daemon, the agents or both, and outages of 0.4 and 1 s, on the host and in the guest. None had an unknown verdict, here or on 0.7.0, and outages of 5 and 12 s on a shared oscillator were good in 16 of 16. Nine were bad as `agent_down`, against 14, all on an own oscillator where 16 agents were restarted in turn.
+In those long outages, 4 of 16 guests on an own oscillator had an `unconfirmed` stretch before their dropout, against 2 of 16. These counters do not wander against the reference, so real oscillators will have more.

@@ -22,7 +22,7 @@ dispatch between them would be hidden delay. Its logic is shared all the same, i
 ## What came of it
 
 The round and the schedule took 916 lines in 0.2.0's two programs, with the copies on top. They now take 1,016, of which 564 are
-`src/rounds` and the rest are the two programs' drivers. So the gain is no saving in code, but that the schedule can be tested: `tests/rounds` runs both machines against
+`src/servo/rounds` and the rest are the two programs' drivers. So the gain is no saving in code, but that the schedule can be tested: `tests/servo/rounds` runs both machines against
 each other in about 25 ms. A missed round that kept being missed was reproduced there in a ten-line test ([sleeping-daemon.md](sleeping-daemon.md#a-crowd-on-a-busy-host)).
 
 What is still modelled and not shared: the memory and races of the page, the ring's queue, the watch on the reference, and the kernel's scheduler. In

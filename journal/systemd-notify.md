@@ -2,7 +2,7 @@
 
 ## The problem
 
-src/platform/supervisor.cpp sent systemd its datagrams by hand. Read beside sd_notify and sd_watchdog_enabled of systemd 252, it fell short:
+src/common/platform/supervisor.cpp sent systemd its datagrams by hand. Read beside sd_notify and sd_watchdog_enabled of systemd 252, it fell short:
 
 | what | effect | now |
 |---|---|---|
@@ -27,4 +27,4 @@ sd_notify also waits for ever on a full queue. The agent's watchdog would then k
 
 We meant to send `STOPPING=1` too. It is optional, and systemd 252 ignores `MAINPID=` from a unit that is stopping, on which the [herald](bugs/frozen-disk-hides-a-crash-from-systemd.md) depends. So it is not sent. The herald has [gone since](bugs/frozen-disk-delays-a-stop.md#fix).
 
-tests/platform/supervisor_test.cpp and tests/host/test_hung_responder.py have the tests.
+tests/common/platform/supervisor_test.cpp and tests/daemon/test_hung_responder.py have the tests.

@@ -46,6 +46,24 @@ Probably Linux 6.1 lets a light sleeper preempt at once under either setting. So
 
 The cost is that the units no longer inherit an `AllowedCPUs` from `system.slice`.
 
+## A weight only where it harms nobody
+
+On a kernel with `CONFIG_RT_GROUP_SCHED`, that weight [took real-time priority from every service](bugs/slice-takes-real-time-from-controllers.md). We saw it on Linux 6.1, built with that option.
+
+| option | why not |
+|---|---|
+| No weight at all | The daemon would again be denied its CPU for 36% of the time beside busy VMs, on every kernel |
+| A warning at the installation | The default would still stop a controller |
+| Turn the controller on, try a priority, and turn it off | A controller that starts in that moment is refused |
+| Read the kernel's configuration file | Debian keeps it only in /boot, which may not be mounted when generators run |
+| Look for `cpu.rt_runtime_us` | cgroup v2 has no such file |
+| **A generator that looks for the option's functions in /proc/kallsyms** | Chosen. It takes 0.1 s at each reload of systemd |
+
+It first searched with one regular expression. With BusyBox's grep in an emulated VM, beside a busy loop, that took 7 to 11 s, and a reload took 25 s where 0.7.0's took 10. Fixed strings take 2 s there.
+
+It must also find the function behind `cpu.weight`. So a kernel whose symbols are missing or hidden gets no weight, which is the harmless mistake.
+On a kernel with the option the daemon has no weight, but it keeps its real-time turns, which the weight used to take from it.
+
 ## Settings that no upgrade asks about
 
 dpkg stops at a conffile that both the user and the new release have changed, and with no terminal it fails. 0.3.0's manual told users to edit `guest.toml`. Drop-in folders alone would not have helped those who already had.

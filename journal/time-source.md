@@ -25,9 +25,9 @@ Only the last option was built.
 | Root's group for the daemon | One line. But the daemon reads what every guest writes, and would hold that power |
 | An access control list on the socket, set by a path unit | The same power, and a race with each restart of ptp4l |
 | A drop-in for `ptp4l@.service` | The same power, and it misses a ptp4l that another unit starts |
-| **A deputy that systemd starts on demand,** with root's group | It costs a process on hosts that run ptp4l. It reads nothing of the daemon's request, so the daemon can learn the state and do no more |
+| **A deputy that systemd starts on demand,** with root's group | It costs a process on hosts that run ptp4l. It reads only one byte of the daemon's request, which says which of timemaster's ptp4ls to ask, so the daemon can learn the state and do no more |
 
-chronyd answers these questions from anyone on the loopback interface.
+chronyd answers these questions from anyone on the loopback interface, unless it has `cmdport 0`. [grandmaster-quality.md](grandmaster-quality.md) has that case, timemaster and linuxptp 4.
 
 ## Dropouts in UTC
 

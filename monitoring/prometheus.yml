@@ -9,7 +9,7 @@ rule_files:
 
 scrape_configs:
   - job_name: cotime
-    scrape_interval: 10s  # Soon enough to warn of a dead daemon within its guests' 30 s of holdover.
+    scrape_interval: 10s  # Soon enough to warn of a dead daemon within 30 s of holdover, if it has no standby.
     static_configs:
       # The daemon listens on loopback until its `metrics` setting names another address.
       - targets: ["127.0.0.1:9788"]

@@ -2,7 +2,7 @@
 # Only `critical` should page. It means that a guest is out of SYNCED with no plan or beyond one, or may be so unseen.
 # `runbook_url` is where the package cotime-host puts the runbook. Point it at your own copy if you serve one.
 groups:
-  # On a shared oscillator, guests stay SYNCED for 30 s without help. These must come before that.
+  # With no standby, guests on a shared oscillator stay SYNCED for 30 s. These must come before that.
   - name: cotime-early
     interval: 5s
     rules:
@@ -10,7 +10,7 @@ groups:
         expr: up{job="cotime"} == 0
         labels: {severity: warning}
         annotations:
-          summary: "The daemon of {{ $labels.instance }} does not answer; its guests live on their holdover margin"
+          summary: "The daemon of {{ $labels.instance }} does not answer; its guests depend on the standby, or else on their holdover margin"
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimedaemondown
       - alert: CotimeGuestCoasting
         expr: >-
@@ -24,6 +24,7 @@ groups:
 
   - name: cotime-hosts
     rules:
+      # A standby may be keeping the guests SYNCED, but only the daemon could say so.
       - alert: CotimeHostUnreachable
         expr: up{job="cotime"} == 0
         for: 1m
@@ -31,6 +32,21 @@ groups:
         annotations:
           summary: "No metrics from {{ $labels.instance }}, so nothing is known of its guests"
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostunreachable
+      - alert: CotimeStandbyMissing
+        expr: cotime_host_standby_state > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no standby that is ready, so its guests hold over if the daemon fails"
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimestandbymissing
+      # The daemon answers scrapes, but its responders are late or it keeps crashing.
+      - alert: CotimeStandbyServes
+        expr: rate(cotime_host_standby_served_seconds_total[1m]) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby of {{ $labels.instance }} does the daemon's work for {{ $value | humanizePercentage }} of the time"
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimestandbyserves
       - alert: CotimeReferenceBroken
         expr: >-
           cotime_host_reference_state != 0 or increase(cotime_host_reference_alarms_total[5m]) > 0
@@ -64,8 +80,11 @@ groups:
           summary: "The time daemon of {{ $labels.instance }} has lost its source, or cannot be asked"
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostsourcelost
       # The metric also holds chronyd's stratum, and 0 for a master that does not announce itself.
+      # Under timemaster only the second one has the grandmaster, but a daemon of 0.7.0 lacks that.
       - record: instance:cotime_grandmaster:class
-        expr: cotime_host_source_class > 0 and on (instance) cotime_host_source_info{program="ptp4l"}
+        expr: >-
+          (cotime_host_source_class > 0 and on (instance) cotime_host_source_info{program="ptp4l"})
+          or max without (source) (cotime_host_grandmaster_class > 0)
       # If a switch or another host takes a dead grandmaster's place, ptp4l still follows something.
       - alert: CotimeGrandmasterDegraded
         expr: instance:cotime_grandmaster:class > min_over_time(instance:cotime_grandmaster:class[1d])
@@ -76,14 +95,19 @@ groups:
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimegrandmasterdegraded
       # If your hosts are on several PTP networks, add the label that tells them apart to both lists.
       - alert: CotimeGrandmastersDiffer
-        expr: count by (job) (count by (job, source) (cotime_host_source_info{program="ptp4l",source!=""})) > 1
+        expr: >-
+          count by (job) (count by (job, source)
+            (cotime_host_source_info{program="ptp4l",source!=""} or cotime_host_grandmaster_class > 0)) > 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The hosts follow {{ $value }} different grandmasters"
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimegrandmastersdiffer
+      # One may have come and gone while only the standby ran.
       - alert: CotimeUtcDroppedOut
-        expr: cotime_host_since_utc_dropout_seconds < 300
+        expr: >-
+          cotime_host_since_utc_dropout_seconds < 300
+          or cotime_host_since_utc_dropout_seconds < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: warning}
         annotations:
           summary: "UTC and TAI left SYNCED for all guests of {{ $labels.instance }}"
@@ -95,6 +119,14 @@ groups:
         annotations:
           summary: "The daemon of {{ $labels.instance }} lacks something that it needs; `cotime doctor` names it"
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostshortfall
+      # The daemon cannot tell such a VM from one that has ended, so this pages nobody.
+      - alert: CotimeHostLostVm
+        expr: cotime_host_lost_vm == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A VM may be running on {{ $labels.instance }} with no bound and no series; root's `cotime doctor` names it"
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostlostvm
       - alert: CotimeRingAbused
         expr: rate(cotime_host_rejected_total[2m]) + rate(cotime_host_overflows_total[2m]) > 10
         for: 5m
@@ -119,13 +151,10 @@ groups:
         expr: >-
           guest:cotime_boot_changed:5m and on (instance, guest)
           (count_values without () ("boot", cotime_guest_boot_id) and on (boot) guest:cotime_boot:timestamp offset 6m)
-      # A guest's counts outlast its agent, and start again only when it boots. The second line
-      # is for a daemon of release 0.3.0, which has no boot id. A revert to a snapshot lowers
+      # A guest's counts outlast its agent, and start again only when it boots. A revert to a snapshot lowers
       # the counts too, and `increase` would take all that is left for new. So the alerts ask for a change upward.
       - record: guest:cotime_rebooted:5m
-        expr: >-
-          guest:cotime_boot_changed:5m unless guest:cotime_boot_returned:5m
-          or resets(cotime_guest_rounds_total[5m]) > 0 unless last_over_time(cotime_guest_boot_id[5m])
+        expr: guest:cotime_boot_changed:5m unless guest:cotime_boot_returned:5m
       - record: instance:cotime_scraped:timestamp
         expr: max by (instance) (timestamp(up{job="cotime"}) and up{job="cotime"} == 1)
       # What is younger than this is news: 5 minutes, or back to the last scrape before a longer gap.
@@ -240,6 +269,14 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has dropped an assumption; `cotime doctor` names it"
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestsettingfailed
+      # The loss itself has paged as a dropout. An idle application looks like one that cannot follow.
+      - alert: CotimeGuestOldPageInUse
+        expr: cotime_guest_old_page_in_use == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An application of {{ $labels.guest }} on {{ $labels.instance }} may still be on a lost clock page, with no bound"
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestoldpageinuse
       - alert: CotimeGuestShortfall
         expr: cotime_guest_shortfalls > 0
         for: 5m

@@ -105,8 +105,55 @@ tests:
         alertname: CotimeDaemonDown
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The daemon of north does not answer; its guests live on their holdover margin", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimedaemondown"}
+            exp_annotations: {summary: "The daemon of north does not answer; its guests depend on the standby, or else on their holdover margin", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimedaemondown"}
       - {eval_time: 40s, alertname: CotimeHostUnreachable, exp_alerts: []}
+
+  - name: a standby dies, one was never started, one restarts, and a daemon of 0.7.0 says nothing of any
+    interval: 15s
+    input_series:
+      - {series: 'cotime_host_standby_state{job="cotime",instance="north"}', values: 0x3 2x27 0x10}
+      - {series: 'cotime_host_standby_state{job="cotime",instance="east"}', values: 1x42}
+      - {series: 'cotime_host_standby_state{job="cotime",instance="south"}', values: 0x20 2 4 0x20}
+      - {series: 'up{job="cotime",instance="west"}', values: 1x42}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: CotimeStandbyMissing, exp_alerts: []}
+      - eval_time: 6m30s
+        alertname: CotimeStandbyMissing
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "north has no standby that is ready, so its guests hold over if the daemon fails", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimestandbymissing"}
+          - &east_has_no_standby
+            exp_labels: {job: cotime, instance: east, severity: warning}
+            exp_annotations: {summary: "east has no standby that is ready, so its guests hold over if the daemon fails", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimestandbymissing"}
+      - {eval_time: 8m30s, alertname: CotimeStandbyMissing, exp_alerts: [*east_has_no_standby]}
+
+  - name: a standby goes on doing half of a daemon's work, while another served through one long outage
+    interval: 15s
+    input_series:
+      - {series: 'cotime_host_standby_served_seconds_total{job="cotime",instance="north"}', values: 0+7.5x60}
+      - {series: 'cotime_host_standby_served_seconds_total{job="cotime",instance="south"}', values: 0x3 stale _x11 180+0.01x44}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: CotimeStandbyServes, exp_alerts: []}
+      - eval_time: 10m
+        alertname: CotimeStandbyServes
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "The standby of north does the daemon's work for 50% of the time", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimestandbyserves"}
+
+  - name: UTC drops out early in a daemon's absence of 20 minutes, and on another host before it
+    interval: 15s
+    input_series:
+      - {series: 'up{job="cotime",instance="north"}', values: 1x39 0x79 1x40}
+      - {series: 'up{job="cotime",instance="south"}', values: 1x39 0x79 1x40}
+      - {series: 'cotime_host_since_utc_dropout_seconds{job="cotime",instance="north"}', values: 9000+15x39 stale _x79 900+15x40}
+      - {series: 'cotime_host_since_utc_dropout_seconds{job="cotime",instance="south"}', values: 400+15x39 stale _x79 2200+15x40}
+    alert_rule_test:
+      - eval_time: 31m
+        alertname: CotimeUtcDroppedOut
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "UTC and TAI left SYNCED for all guests of north", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeutcdroppedout"}
+      - {eval_time: 36m, alertname: CotimeUtcDroppedOut, exp_alerts: []}
 
   - name: guests that are still SYNCED have a daemon that hangs, or a dead agent
     interval: 10s
@@ -192,6 +239,28 @@ tests:
           - exp_labels: {job: cotime, instance: north, severity: warning}
             exp_annotations: {summary: "The system clock of north follows nothing, so its guests' UTC may be far off", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostclockunsynchronized"}
 
+  - name: under timemaster, one host comes to follow another grandmaster of a worse class
+    interval: 15s
+    input_series:
+      - {series: 'cotime_host_source_class{job="cotime",instance="north"}', values: 1x24}
+      - {series: 'cotime_host_source_info{job="cotime",instance="north",program="chronyd",source="50545030"}', values: 1x24}
+      - {series: 'cotime_host_grandmaster_class{job="cotime",instance="north",source="a"}', values: 6x3 stale}
+      - {series: 'cotime_host_grandmaster_class{job="cotime",instance="north",source="b"}', values: _x4 248x20}
+      - {series: 'cotime_host_grandmaster_class{job="cotime",instance="east",source="a"}', values: 6x24}
+      - {series: 'cotime_host_grandmaster_class{job="cotime",instance="west"}', values: NaN NaN NaN NaN NaN NaN}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: CotimeGrandmasterDegraded, exp_alerts: []}
+      - eval_time: 5m
+        alertname: CotimeGrandmasterDegraded
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "north follows a grandmaster of a worse class than before", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimegrandmasterdegraded"}
+      - eval_time: 5m
+        alertname: CotimeGrandmastersDiffer
+        exp_alerts:
+          - exp_labels: {job: cotime, severity: warning}
+            exp_annotations: {summary: "The hosts follow 2 different grandmasters", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimegrandmastersdiffer"}
+
   - name: one host loses the grandmaster and then follows a switch, while another changes its NTP server
     interval: 15s
     input_series:
@@ -234,9 +303,9 @@ tests:
   - name: a reboot clears the counts, and is no dropout
     interval: 15s
     input_series:
-      - {series: 'cotime_guest_rounds_total{job="cotime",instance="north",guest="press"}', values: 9000+1920x3 100+1920x40}
-      - {series: 'cotime_guest_rounds_total{job="cotime",instance="north",guest="lathe"}', values: 9000+1920x40}
-      - {series: 'cotime_guest_rounds_total{job="cotime",instance="south",guest="press"}', values: 9000+1920x40}
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="press"}', values: 7x3 5x40}
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="lathe"}', values: 8x40}
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="south",guest="press"}', values: 9x40}
       - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="agent_down"}', values: 3x3 0x40}
     alert_rule_test:
       - eval_time: 2m
@@ -457,6 +526,32 @@ tests:
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
             exp_annotations: {summary: "The agent of press on north lacks something that it needs; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestshortfall"}
+
+  - name: an application stays on a lost page of a SYNCED guest, while another follows in half a minute
+    interval: 10s
+    input_series:
+      - {series: 'cotime_guest_status{job="cotime",instance="north",guest="press"}', values: 2x130}
+      - {series: 'cotime_guest_old_page_in_use{job="cotime",instance="north",guest="press"}', values: 1x130}
+      - {series: 'cotime_guest_old_page_in_use{job="cotime",instance="south",guest="press"}', values: 0x116 1x10}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: CotimeGuestOldPageInUse
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "An application of press on north may still be on a lost clock page, with no bound", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimeguestoldpageinuse"}
+
+  - name: a restarted daemon knows only that some VM has lost its region
+    interval: 10s
+    input_series:
+      - {series: 'cotime_host_lost_vm{job="cotime",instance="north"}', values: 1x60 0x10}
+      - {series: 'cotime_host_lost_vm{job="cotime",instance="south"}', values: 0x70}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: CotimeHostLostVm
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "A VM may be running on north with no bound and no series; root's `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostlostvm"}
+      - {eval_time: 11m, alertname: CotimeHostLostVm, exp_alerts: []}
 
   - name: a daemon lacks something for good, and another for a moment
     interval: 10s

@@ -34,4 +34,9 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${CMAKE_INSTALL_D
   PATTERN "*test*" EXCLUDE)
 # The alerts link to the runbook there.
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
-install(FILES chrony/chrony.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
+install(FILES chrony/chrony.conf chrony/cotime-set-back.service chrony/cotime-set-back.timer
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
+
+if(TARGET cotime_header_libraries)
+  add_subdirectory(static)
+endif()

@@ -1,53 +1,52 @@
 find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 
+include(${PROJECT_SOURCE_DIR}/cmake/Schedule.cmake)
+
 add_custom_target(unit_tests)
-set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEsxX -p no:cacheprovider -p plant -p prerequisites)
+set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEsxX -p no:cacheprovider -p evidence -p parts -p plant
+  -p prerequisites)
 
 # These are labelled `long` as well as by their kind, so that the default run is short on two cores. Each promise
 # keeps a test in that run: see docs/internals/development.md.
 set(COTIME_SLOW_TESTS
   audit_audit bench_suite cli_doctor cli_events cli_status
-  fuzz_build fuzz_events fuzz_exchange fuzz_mailboxes fuzz_regions fuzz_server
-  guest_chrony guest_restart guest_scheduling host_by_hand host_machine host_resources host_shared_cores
+  agent_chrony agent_restart agent_scheduling daemon_by_hand daemon_machine daemon_resources daemon_shared_cores
   live_simulator model_page_death model_page_marker model_page_naive monitor_rules packaging_upgrade
   planted_planted_defects qualify_qualify report_page utc_simulated)
 
-# A run has three stages: what only computes, then most tests, then the `live` ones. In a virtual machine, work on
-# other cores takes time from a test too, so nothing timed may run beside a compiler, and no live test beside an
-# emulator. This target holds the names of each stage's tests.
-add_custom_target(test_stages)
+# cotime_sanitized_build(name sanitizers [-DOPTION]... targets...) adds the test <name>_build, which builds those
+# targets in the tree sanitized/<name>. It has -O1 and no NDEBUG, so it builds sooner and assertions hold.
+function(cotime_sanitized_build name sanitizers)
+  cotime_check(${name}_build "build;long" PROCESSORS 12
+    COMMAND ${PROJECT_SOURCE_DIR}/scripts/build ${PROJECT_BINARY_DIR}/sanitized/${name} -DCOTIME_TESTS=ON
+            -DCOTIME_SANITIZE=${sanitizers} -DCMAKE_BUILD_TYPE=Debug
+            "-DCMAKE_CXX_FLAGS_DEBUG=-O1 -D_GLIBCXX_ASSERTIONS" ${ARGN}
+    PROPERTIES FIXTURES_SETUP ${name}_build DEPENDS build_packages) # The emulated VMs wait for that one.
+endfunction()
+cotime_sanitized_build(address address,undefined unit_tests)
+cotime_sanitized_build(thread thread unit_tests)
+# The sanitizers lay memory out in a way that recent kernels' address randomisation can collide with.
+set(COTIME_FIXED_ADDRESSES setarch --addr-no-randomize)
 
-# cotime_check(name label [PROCESSORS count] COMMAND command... [PROPERTIES properties...]) adds a test. It gets
-# that many cores to itself, by default one, or all of a smaller machine. Property tests get a fixed seed, unless
-# RC_PARAMS has another.
-function(cotime_check name label)
-  cmake_parse_arguments(PARSE_ARGV 2 given "" PROCESSORS "COMMAND;PROPERTIES")
-  if(NOT given_PROCESSORS)
-    set(given_PROCESSORS 1)
-  endif()
-  if(name IN_LIST COTIME_SLOW_TESTS)
-    list(APPEND label long)
-  endif()
-  if("live" IN_LIST label)
-    set(after "$<TARGET_PROPERTY:test_stages,FIRST>;$<TARGET_PROPERTY:test_stages,SECOND>")
-  elseif("build" IN_LIST label OR "model" IN_LIST label)
-    set_property(TARGET test_stages APPEND PROPERTY FIRST ${name})
-  else()
-    set_property(TARGET test_stages APPEND PROPERTY SECOND ${name})
-    set(after $<TARGET_PROPERTY:test_stages,FIRST>)
-  endif()
-  add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/support/on-cores ${given_PROCESSORS} ${given_COMMAND})
-  set_tests_properties(${name} PROPERTIES LABELS "${label}" PROCESSORS ${given_PROCESSORS} TIMEOUT 3600
-    DEPENDS "${after}" ENVIRONMENT_MODIFICATION "RC_PARAMS=string_prepend:seed=1 ;COTIME_TIME_SOURCE=set:off"
-    ${given_PROPERTIES})
+# cotime_sanitized_checks(name program [ARGUMENTS arguments...] [options of cotime_check...]) adds the tests
+# address_<name> and thread_<name>, which run that program of tests/ as the sanitizers' trees have built it.
+function(cotime_sanitized_checks name program)
+  cmake_parse_arguments(PARSE_ARGV 2 given "" "PROCESSORS;PARTS" "ARGUMENTS;PROPERTIES")
+  add_dependencies(unit_tests ${program})
+  foreach(tree IN ITEMS address thread)
+    cotime_check(${tree}_${name} "sanitize;long" PROCESSORS ${given_PROCESSORS} PARTS ${given_PARTS}
+      COMMAND ${COTIME_FIXED_ADDRESSES} ${PROJECT_BINARY_DIR}/sanitized/${tree}/tests/${program} ${given_ARGUMENTS}
+      PROPERTIES FIXTURES_REQUIRED ${tree}_build ${given_PROPERTIES})
+  endforeach()
 endfunction()
 
-# cotime_test(name [dependencies...] [OPTIMISED] [FILTER pattern]) makes one GoogleTest program from this folder's
-# *_test.cpp files. They carry the label "unit", and also run under the sanitizers. Their own code gets -O1, which
-# compiles a third sooner. OPTIMISED keeps the product's flags, for tests that race or time the product's inline code.
+# cotime_test(name [dependencies...] [OPTIMISED] [FILTER pattern] [PROCESSORS count] [PARTS count]) makes one
+# GoogleTest program from this folder's *_test.cpp files. They carry the label "unit", and also run under the
+# sanitizers. Their own code gets -O1, which compiles a third sooner. OPTIMISED keeps the product's flags, for tests
+# that race or time the product's inline code.
 function(cotime_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 given OPTIMISED FILTER "")
+  cmake_parse_arguments(PARSE_ARGV 1 given OPTIMISED "FILTER;PROCESSORS;PARTS" "")
   list(TRANSFORM given_FILTER PREPEND --gtest_filter=)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
   add_executable(${name}_test ${sources})
@@ -58,38 +57,37 @@ function(cotime_test name)
     target_compile_options(${name}_test PRIVATE $<$<CONFIG:Release>:-O1>)
   endif()
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-  add_dependencies(unit_tests ${name}_test)
-  # Two cores, or threads would seldom race.
-  set(check unit PROCESSORS 2 COMMAND $<TARGET_FILE:${name}_test> ${given_FILTER} PROPERTIES TIMEOUT 900)
-  if(COTIME_SANITIZE) # It is many times slower, so each program's cases are dealt out.
-    foreach(shard RANGE 3)
-      cotime_check(${name}_${shard} ${check})
-      set_property(TEST ${name}_${shard} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=4 GTEST_SHARD_INDEX=${shard})
-    endforeach()
-    return()
-  endif()
-  cotime_check(${name} ${check})
   # CI's machine has every prerequisite. Only a sanitizer's own workings excuse a test there.
   if(DEFINED ENV{CI})
-    set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION "  SKIPPED ")
+    set(no_skips FAIL_REGULAR_EXPRESSION "  SKIPPED ")
   endif()
+  if(NOT given_PROCESSORS)
+    set(given_PROCESSORS 2) # Or threads would seldom race.
+  endif()
+  cotime_check(${name} unit PROCESSORS ${given_PROCESSORS} PARTS ${given_PARTS}
+    COMMAND $<TARGET_FILE:${name}_test> ${given_FILTER} PROPERTIES TIMEOUT 900 ${no_skips})
+  cotime_sanitized_checks(${name} ${name}_test PROCESSORS ${given_PROCESSORS} PARTS 4 ARGUMENTS ${given_FILTER}
+    PROPERTIES TIMEOUT 900)
 endfunction()
 
-# cotime_pytest(name label [PROCESSORS count] [properties...]) runs this folder's test_<name>.py, by default on
-# three cores: the daemon's, an agent's and its own. The test is named after its folder and file.
+# cotime_pytest(name label [PROCESSORS count] [WAITS] [PARTS count] [properties...]) runs this folder's
+# test_<name>.py, by default on three cores: the daemon's, an agent's and its own. The test is named after its folder
+# and file. cotime_check explains the options.
 function(cotime_pytest name label)
-  cmake_parse_arguments(PARSE_ARGV 2 given "" PROCESSORS "")
+  cmake_parse_arguments(PARSE_ARGV 2 given WAITS "PROCESSORS;PARTS" "")
   if(NOT given_PROCESSORS)
     set(given_PROCESSORS 3)
+  endif()
+  if(given_WAITS)
+    set(waits WAITS)
   endif()
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME folder)
   set(modules tests/support bench/fleet_metrics bench/suite)
   list(TRANSFORM modules PREPEND ${PROJECT_SOURCE_DIR}/)
   list(JOIN modules : modules)
-  cotime_check(${folder}_${name} "${label}" PROCESSORS ${given_PROCESSORS}
-    COMMAND ${COTIME_PYTEST} ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py PROPERTIES ${given_UNPARSED_ARGUMENTS})
-  set_property(TEST ${folder}_${name} APPEND PROPERTY
-    ENVIRONMENT COTIME_PREFIX=${PROJECT_BINARY_DIR} PYTHONPATH=${modules})
+  cotime_check(${folder}_${name} "${label}" PROCESSORS ${given_PROCESSORS} PARTS ${given_PARTS} ${waits}
+    COMMAND ${COTIME_PYTEST} ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py
+    ENVIRONMENT COTIME_PREFIX=${PROJECT_BINARY_DIR} PYTHONPATH=${modules} PROPERTIES ${given_UNPARSED_ARGUMENTS})
 endfunction()
 
 # cotime_test_module(name source) builds a fault module, or a library to preload, as tests/<name>.so.

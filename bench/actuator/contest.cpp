@@ -8,7 +8,7 @@
 #include <random>
 #include <thread>
 
-#include "base/kernel_clocks.h"
+#include "common/base/kernel_clocks.h"
 
 namespace cotime::bench {
 namespace {

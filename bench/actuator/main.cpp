@@ -4,7 +4,7 @@
 //
 //   bench/with-clock build build/bench/bench_actuator [--seconds N] [TRIAL]...
 #include "actuator/program.h"
-#include "base/errors.h"
+#include "common/base/errors.h"
 
 namespace cotime::bench {
 namespace {

@@ -7,12 +7,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/errors.h"
-#include "base/kernel_clocks.h"
-#include "platform/mapping.h"
-#include "platform/scheduling.h"
-#include "regions/regions.h"
-#include "transport/marking.h"
+#include "common/base/errors.h"
+#include "common/base/kernel_clocks.h"
+#include "common/platform/mapping.h"
+#include "common/platform/scheduling.h"
+#include "protocol/regions/regions.h"
+#include "protocol/transport/marking.h"
 
 namespace cotime::bench {
 namespace {

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "application.h"
-#include "base/errors.h"
+#include "common/base/errors.h"
 
 namespace cotime::bench {
 namespace {

@@ -6,9 +6,9 @@
 #include <ctime>
 #include <vector>
 
-#include "base/errors.h"
-#include "store/host_replica.h"
-#include "store/samples.h"
+#include "common/base/errors.h"
+#include "storage/store/host_replica.h"
+#include "storage/store/samples.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::store {

@@ -111,6 +111,10 @@ void time_reads(const cotime::Clock& typed, Figures& figures) {
   figures["clock_gettime, 16 threads"] = cost_among_threads(peer);
   figures["now, 16 threads"] = cost_among_threads(now);
   figures["C++ now"] = cost_of_each(kCalls, [&](std::size_t) { return typed.now(); });
+  const cotime::Clock observer = cotime::Clock::observer();
+  figures["observer's now"] =
+      cost_of_each(kCalls, [own = observer.handle()](std::size_t) { return cotime_now(own); });
+  figures["C++ observer's now"] = cost_of_each(kCalls, [&](std::size_t) { return observer.now(); });
   figures["stamp_now"] = cost_of_each(kCalls, [clock](std::size_t) { return cotime_stamp_now(clock); });
   figures["synced_until"] = cost_of_each(kCalls, synced_until);
   figures["synced_until, 16 threads"] = cost_among_threads(synced_until);
@@ -129,10 +133,36 @@ void time_reads(const cotime::Clock& typed, Figures& figures) {
 void time_handles(Figures& figures) {
   const auto open_and_read = [](std::size_t) { return cotime::Clock().now(); };
   figures["open, read and close"] = cost_of_each(100, open_and_read);
+  figures["open an observer, read and close"] =
+      cost_of_each(100, [](std::size_t) { return cotime::Clock::observer().now(); });
   std::vector<cotime::Clock> others(4000);
   figures["open, read and close, beside 4,000 handles"] = cost_of_each(100, open_and_read);
   others.clear();
   figures["open, read and close, after 4,000 closed"] = cost_of_each(100, open_and_read);
+}
+
+// A tick is due at every wait, so that only the library's own work is timed.
+void time_cycles(const cotime::Clock& clock, Figures& figures) {
+  constexpr std::int64_t kHz = 480'000'000;
+  cotime::Clock::Cycle by_period(clock, 2ns, 0ns, 1s, cotime::Clock::unbounded);
+  cotime::Clock::Cycle by_rate(clock, cotime::Clock::Hz{kHz}, 0ns, 1s, cotime::Clock::unbounded);
+  figures["C++ wait for a due tick of a period"] =
+      cost_of_each(kCalls, [&](std::size_t) { return by_period.wait(); });
+  figures["C++ wait for a due tick of a rate"] =
+      cost_of_each(kCalls, [&](std::size_t) { return by_rate.wait(); });
+  cotime_cycle* cycle = nullptr;
+  const auto open = [&] {
+    cotime_cycle_close(cycle);
+    return cotime_cycle_open_hz(clock.handle(), COTIME_REFERENCE, kHz, 0, 0, COTIME_UNBOUNDED, &cycle);
+  };
+  figures["cycle_open_hz and close"] = cost_of_each(1000, [&](std::size_t) { return open(); });
+  cotime_tick tick{};
+  figures["wait for a due tick of a rate"] =
+      cost_of_each(kCalls, [&](std::size_t) { return cotime_cycle_wait(cycle, &tick); });
+  cotime_cycle_close(cycle);
+  const std::int64_t into_second = tick.deadline_ns % 1'000'000'000;
+  require((into_second * kHz + 999'999'999) / 1'000'000'000 * 1'000'000'000 / kHz == into_second,
+          "cycle_open_hz");
 }
 
 // The first `count` samples, `length` at a call.
@@ -178,6 +208,13 @@ void time_typed_translations(const cotime::Clock& clock, Figures& figures) {
   cotime_standing standing{};
   if (cotime_host_standing(clock.handle(), &standing) != 0) return;
   figures["host_standing"] = cost_of_each(kCalls, [&](std::size_t) { return clock.host_standing(); });
+  figures["host_quality"] = cost_of_each(kCalls, [&](std::size_t) {
+    cotime_quality quality{};
+    return cotime_host_quality(clock.handle(), 500, 1000, &quality) + quality.smp_synch;
+  });
+  figures["C++ host_quality"] = cost_of_each(kCalls, [&](std::size_t) {
+    return clock.host_quality(std::chrono::nanoseconds{500}, std::chrono::microseconds{1});
+  });
   std::vector<cotime::Clock::Reading> readings(kCalls);
   std::ranges::generate(readings, [&] { return clock.now(); });
   std::vector<cotime::Clock::Utc> results(kCalls);
@@ -191,6 +228,7 @@ Figures measure() {
   Figures figures;
   time_reads(clock, figures);
   time_handles(figures);
+  time_cycles(clock, figures);
   time_typed_translations(clock, figures);
   std::mt19937 random{std::random_device{}()};
   std::vector<Sample> samples = take_samples(clock.handle(), random);

@@ -10,11 +10,11 @@
 #include <random>
 #include <span>
 
-#include "base/errors.h"
-#include "host/metrics.h"
-#include "platform/stop_signal.h"
-#include "ptp/sample.h"
-#include "regions/regions.h"
+#include "common/base/errors.h"
+#include "common/platform/stop_signal.h"
+#include "daemon/metrics/metrics.h"
+#include "protocol/ptp/sample.h"
+#include "protocol/regions/regions.h"
 
 namespace {
 

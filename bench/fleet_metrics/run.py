@@ -93,7 +93,8 @@ def main() -> int:
         troubled = list(hosts)[::100]
         expected = ({("CotimeGuestDroppedOut", host, "cell-00") for host in troubled}
                     | {("CotimeGuestSilent", host, "cell-01") for host in troubled})
-        wrong = prometheus.firing() ^ expected
+        # These hosts have no standby.
+        wrong = {alert for alert in prometheus.firing() if alert[0] != "CotimeStandbyMissing"} ^ expected
         print(f"alerts            {len(expected)} expected; missing or false: {sorted(wrong) or 'none'}")
     return 1 if wrong else 0
 

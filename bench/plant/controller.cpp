@@ -1,75 +1,74 @@
-// A 1 kHz loop, to be run at a real-time priority. It prints when, and for how many ns, it was held up: ready
-// to run, while another thread had its core. Interrupts switch no thread, and are left out.
+// A control loop, to be run on one core at a real-time priority. It works for a share of each period, and at
+// 100% never sleeps. It prints its hold-ups, as hold_ups.h says.
 //
-//   bench_controller BUSY_US PHASE_US
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <array>
-#include <cstdio>
-#include <cstdlib>
+//   bench_controller HZ BUSY_PERCENT PHASE_NS [GUEST CLOCK TALLY]
+//
+// With a clock it waits on a cycle, takes 50,000 stamps a second, and keeps its counts in the file TALLY.
+// Without one it makes no use of cotime.
+#include <functional>
 #include <string>
-#include <utility>
+#include <vector>
 
-#include "base/errors.h"
-#include "base/kernel_clocks.h"
-#include "platform/mapping.h"
+#include "common/base/errors.h"
+#include "common/platform/mapping.h"
+#include "plant/hold_ups.h"
+#include "plant/worker.h"
 
 namespace cotime::bench {
 namespace {
 
-using namespace std::chrono_literals;
+constexpr std::int64_t kStampsPerS = 50'000;
 
-constexpr Nanos kPeriod = 1ms;
-constexpr Nanos kMostBusy = 900us;
-constexpr Nanos kLeastHoldUp = 10us;  // A wake-up on a busy core can take as long.
-
-Nanos now() { return read_clock(CLOCK_MONOTONIC); }
-
-class HoldUps {
- public:
-  void look() {
-    const Nanos waited = waited_in_all();
-    const Nanos held = waited - std::exchange(waited_, waited);
-    if (held >= kLeastHoldUp)
-      ::dprintf(STDOUT_FILENO, "%ld %ld\n", read_clock(CLOCK_MONOTONIC_RAW).count(), held.count());
-  }
-
- private:
-  // The second number is the thread's time on a run queue.
-  [[nodiscard]] Nanos waited_in_all() const {
-    std::array<char, 80> text{};
-    if (::pread(statistics_.get(), text.data(), text.size() - 1, 0) < 0) throw_errno("cannot read schedstat");
-    char* rest = nullptr;
-    static_cast<void>(std::strtoll(text.data(), &rest, 10));
-    return Nanos{std::strtoll(rest, nullptr, 10)};
-  }
-
-  platform::Descriptor statistics_ = platform::Descriptor::open("/proc/thread-self/schedstat", O_RDONLY);
-  Nanos waited_ = waited_in_all();
-};
-
-[[noreturn]] void control(Nanos busy, Nanos phase) {
-  if (busy > kMostBusy) throw BadInput("a loop must leave a tenth of its core");
+// `begin_cycle` waits for a tick of `clock`, and does the work that comes first.
+[[noreturn]] void control(const Work& work, std::int64_t busy_percent, clockid_t clock,
+                          const std::function<void()>& begin_cycle) {
+  const Nanos period{work.period_ns()};
+  const Nanos phase{work.phase_ns};
   for (HoldUps hold_ups;;) {
-    const Nanos tick = (now() - phase) / kPeriod * kPeriod + kPeriod + phase;
-    const timespec wake = to_timespec(tick);
-    static_cast<void>(::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr));
-    for (Nanos last = tick; last < tick + busy;) {
-      const Nanos step = now() - last;
-      if (last == tick || step >= kLeastHoldUp) hold_ups.look();
-      last += step;
+    begin_cycle();
+    hold_ups.look();
+    Nanos last = read_clock(clock);
+    // A cycle's tick may come early by the clock's error.
+    const Nanos tick = (last + std::chrono::microseconds{1} - phase) / period * period + phase;
+    while (last < tick + period * busy_percent / 100) {
+      const Nanos step = read_clock(clock) - last;
+      if (step >= kLeastHoldUp) hold_ups.look(step);
+      last = step >= kLeastHoldUp ? read_clock(clock) : last + step;
     }
   }
+}
+
+void sleep_until_a_tick(const Work& work) {
+  const Nanos period{work.period_ns()};
+  const Nanos phase{work.phase_ns};
+  const timespec wake = to_timespec((read_clock(CLOCK_MONOTONIC) - phase) / period * period + period + phase);
+  static_cast<void>(::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr));
+}
+
+int run(const std::vector<std::string>& arguments) {
+  if (arguments.size() != 3 && arguments.size() != 6)
+    throw BadInput("give HZ BUSY_PERCENT PHASE_NS [GUEST CLOCK TALLY]");
+  const Work work{kStampsPerS, std::stoll(arguments[0]), std::stoll(arguments[2])};
+  const std::int64_t busy_percent = std::stoll(arguments[1]);
+  if (arguments.size() == 3) {
+    control(work, busy_percent, CLOCK_MONOTONIC, [&] {
+      if (busy_percent < 100) sleep_until_a_tick(work);
+    });
+  }
+  const platform::Mapping tally(arguments[5], platform::Access::kWrite, sizeof(Tally));
+  VisitedGuest guest(std::stoul(arguments[3]), arguments[4].c_str());
+  if (!guest.open()) throw std::runtime_error("cannot open " + arguments[4]);
+  Worker worker(guest, tally.as<Tally>(), work);
+  control(work, busy_percent, CLOCK_MONOTONIC_RAW, [&] {
+    worker.fire();
+    worker.stamp();
+  });
 }
 
 }  // namespace
 }  // namespace cotime::bench
 
 int main(int argc, char** argv) {
-  return cotime::exit_code_of("bench_controller", [&]() -> int {
-    using std::chrono::microseconds;
-    if (argc != 3) throw cotime::BadInput("give BUSY_US PHASE_US");
-    cotime::bench::control(microseconds{std::stoi(argv[1])}, microseconds{std::stoi(argv[2])});
-  });
+  return cotime::exit_code_of("bench_controller",
+                              [&] { return cotime::bench::run({argv + 1, argv + argc}); });
 }

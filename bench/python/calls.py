@@ -51,7 +51,12 @@ def main() -> None:
         costs = {"time.monotonic_ns": cost(time.monotonic_ns), "now": cost(clock.now),
                  "stamp": cost(clock.stamp), "stamp_into": cost(lambda: clock.stamp_into(room, 0)),
                  "synced_until": cost(clock.synced_until), "to_utc": cost(lambda: clock.to_utc(reading)),
+                 "host_quality": cost(lambda: clock.host_quality(500, 1000)),
                  "convert, list of 1000": cost(lambda: clock.convert(stamps), len(stamps))}
+        with cotime.Clock(observer=True) as observer:
+            costs["observer's now"] = cost(observer.now)
+        with clock.cycle_hz(480_000_000, 0, 0, cotime.UNBOUNDED) as cycle:  # A tick is due at every wait.
+            costs["wait for a due tick of a rate"] = cost(cycle.wait)
         for count in 10, 1000, 1_000_000:
             costs |= arrays(clock, count)
     print(json.dumps(costs))

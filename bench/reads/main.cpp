@@ -1,21 +1,26 @@
 // The cost of a read through libcotime.so, beside clock_gettime and the bare counter, from 1, 4 and 16
-// threads that share a handle, and from one that reads now and then.
+// threads that share a handle or have an observer each, and from members that read now and then.
 //
 //   bench/with-clock build build/bench/bench_reads
 //
 // The contenders take turns in short batches, so all meet the same machine. `ns` is the median batch's time
 // for a call. The quantiles time single calls, and so include one ordered read of the counter.
+#include <dlfcn.h>
+#include <sched.h>
+
 #include <array>
 #include <barrier>
 #include <ctime>
 #include <iostream>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <numeric>
+#include <random>
 #include <thread>
 
 #include "application.h"
-#include "base/errors.h"
-#include "platform/counter.h"
+#include "common/base/errors.h"
+#include "common/platform/counter.h"
 
 namespace cotime::bench {
 namespace {
@@ -61,7 +66,17 @@ std::uint64_t arithmetic() {
   return sums[0];
 }
 
+// Null under an earlier release's library, which this program measures too.
+Clock open_observer() {
+  const auto open =
+      reinterpret_cast<decltype(&cotime_open_observer)>(::dlsym(RTLD_DEFAULT, "cotime_open_observer"));
+  cotime_clock* clock = nullptr;
+  if (open != nullptr && open(nullptr, &clock) != 0) throw std::runtime_error("cannot open an observer");
+  return {clock, cotime_close};
+}
+
 void run_thread(cotime_clock* clock, std::barrier<>& together, Results& results) {
+  const Clock observer = open_observer();
   for (int turn = 0; turn < kTurns; ++turn) {
     take_turn(results["arithmetic"], together, [] { return arithmetic(); });
     take_turn(results["ordered_counter"], together, [] { return platform::ordered_ticks(); });
@@ -81,7 +96,23 @@ void run_thread(cotime_clock* clock, std::barrier<>& together, Results& results)
       cotime_convert(clock, &stamp, 1, &reading);
       return reading.status;
     });
+    if (!observer) continue;
+    take_turn(results["observer_now"], together, [own = observer.get()] { return cotime_now(own); });
+    take_turn(results["observer_now_as_utc"], together, [own = observer.get()] {
+      cotime_reading reading = cotime_now(own);
+      return cotime_to_utc(own, &reading, &reading);
+    });
   }
+}
+
+Timings pooled(const std::vector<Results>& results, const std::string& name) {
+  Timings all;
+  for (const Results& own : results) {
+    const Timings& part = own.at(name);
+    all.batches.insert(all.batches.end(), part.batches.begin(), part.batches.end());
+    all.singles.insert(all.singles.end(), part.singles.begin(), part.singles.end());
+  }
+  return all;
 }
 
 nlohmann::json measure(cotime_clock* clock, int thread_count, double ns_per_tick) {
@@ -94,12 +125,7 @@ nlohmann::json measure(cotime_clock* clock, int thread_count, double ns_per_tick
 
   nlohmann::json row{{"threads", thread_count}};
   for (const auto& [name, unused] : results.front()) {
-    Timings all;
-    for (const Results& own : results) {
-      const Timings& part = own.at(name);
-      all.batches.insert(all.batches.end(), part.batches.begin(), part.batches.end());
-      all.singles.insert(all.singles.end(), part.singles.begin(), part.singles.end());
-    }
+    Timings all = pooled(results, name);
     row[name] = {{"ns", quantile(all.batches, 0.5) * ns_per_tick},
                  {"p99_ns", std::lround(quantile(all.singles, 0.99) * ns_per_tick)},
                  {"p99_99_ns", std::lround(quantile(all.singles, 0.9999) * ns_per_tick)}};
@@ -108,30 +134,75 @@ nlohmann::json measure(cotime_clock* clock, int thread_count, double ns_per_tick
   row["now_over_clock_gettime"] = cost("cotime_now") / cost("clock_gettime");
   row["utc_over_clock_gettime"] = cost("cotime_now_as_utc") / cost("clock_gettime");
   row["stamp_over_now"] = cost("cotime_stamp_now") / cost("cotime_now");
+  if (row.contains("observer_now")) {
+    row["observer_over_clock_gettime"] = cost("observer_now") / cost("clock_gettime");
+    row["observer_utc_over_clock_gettime"] = cost("observer_now_as_utc") / cost("clock_gettime");
+  }
   return row;
 }
 
-// The median call of a reader that spins in between. It includes one ordered read of the counter.
-nlohmann::json measure_paced(cotime_clock* clock, int hertz, double ns_per_tick) {
-  std::array<std::vector<std::uint64_t>, 2> spans;
-  const auto period = static_cast<std::uint64_t>(1e9 / hertz / ns_per_tick);
-  const auto time = [&](std::vector<std::uint64_t>& own, auto call) {
-    for (const std::uint64_t due = platform::ordered_ticks() + period; platform::ordered_ticks() < due;) {
+// Leaves this thread on the allowed core of that rank, if there are so many.
+void take_core(int rank) {
+  cpu_set_t cores;
+  if (::sched_getaffinity(0, sizeof cores, &cores) != 0 || rank >= CPU_COUNT(&cores)) return;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && rank-- != 0) CPU_CLR(core, &cores);
+  }
+  ::sched_setaffinity(0, sizeof cores, &cores);
+}
+
+// Single calls of one reader, which has its own handle and spins in between. Its period varies, so that
+// readers meet at every distance.
+void read_at_a_pace(int rank, double period, std::barrier<>& together, int calls, Results& results) {
+  take_core(rank);
+  const Clock clock = open_clock();
+  std::minstd_rand dice(rank + 1);
+  std::uniform_real_distribution<double> pause(0.9 * period, 1.1 * period);
+  const auto time = [&](Timings& own, auto call) {
+    const std::size_t done = own.singles.size();
+    own.singles.resize(done + calls);
+    together.arrive_and_wait();
+    for (int i = 0; i < calls; ++i) {
+      const auto due = platform::ordered_ticks() + static_cast<std::uint64_t>(pause(dice));
+      while (platform::ordered_ticks() < due) {
+      }
+      const std::uint64_t start = platform::ordered_ticks();
+      keep(call());
+      own.singles[done + i] = static_cast<std::uint32_t>(platform::ordered_ticks() - start);
     }
-    const std::uint64_t start = platform::ordered_ticks();
-    keep(call());
-    own.push_back(platform::ordered_ticks() - start);
   };
   for (int turn = 0; turn < 10; ++turn) {
     timespec now;
-    for (int i = 0; i < hertz / 20; ++i)
-      time(spans[0], [&] { return ::clock_gettime(CLOCK_MONOTONIC, &now); });
-    for (int i = 0; i < hertz / 20; ++i) time(spans[1], [&] { return cotime_now(clock); });
+    time(results["nothing"], [] { return 0; });
+    time(results["clock_gettime"], [&] { return ::clock_gettime(CLOCK_MONOTONIC, &now); });
+    time(results["cotime_now"], [&] { return cotime_now(clock.get()); });
   }
-  const auto median = [&](std::size_t which) {
-    return static_cast<double>(quantile(spans[which], 0.5)) * ns_per_tick;
-  };
-  return {{"hertz", hertz}, {"clock_gettime_ns", median(0)}, {"cotime_now_ns", median(1)}};
+}
+
+// Each figure includes one ordered read of the counter, which is all that `nothing` has. The mean leaves out
+// the slowest thousandth, which are interrupts.
+nlohmann::json measure_paced(int members, int hertz, double ns_per_tick) {
+  std::vector<Results> results(members);
+  std::barrier together(members);
+  std::vector<std::jthread> threads;
+  threads.reserve(results.size());
+  for (int rank = 0; rank < members; ++rank) {
+    threads.emplace_back(read_at_a_pace, rank, 1e9 / hertz / ns_per_tick, std::ref(together), hertz / 20,
+                         std::ref(results[rank]));
+  }
+  threads.clear();
+
+  nlohmann::json row{{"members", members}, {"hertz", hertz}};
+  for (const auto& [name, unused] : results.front()) {
+    std::vector<std::uint32_t> all = pooled(results, name).singles;
+    std::ranges::sort(all);
+    const std::size_t usual = all.size() - all.size() / 1000;
+    row[name + "_ns"] = all[all.size() / 2] * ns_per_tick;
+    all.resize(usual);
+    row[name + "_mean_ns"] =
+        std::reduce(all.begin(), all.end(), 0.0) / static_cast<double>(usual) * ns_per_tick;
+  }
+  return row;
 }
 
 // For each stamp, in batches of a thousand.
@@ -153,14 +224,14 @@ int run() {
   const Clock clock = open_clock();
   const double ns_per_tick =
       std::ldexp(static_cast<double>(platform::nominal_tick_scale()), -platform::kTickShift);
-  const nlohmann::json report{
-      {"cores", std::thread::hardware_concurrency()},
-      {"runs",
-       {measure(clock.get(), 1, ns_per_tick), measure(clock.get(), 4, ns_per_tick),
-        measure(clock.get(), 16, ns_per_tick)}},
-      {"paced",
-       {measure_paced(clock.get(), 1000, ns_per_tick), measure_paced(clock.get(), 50'000, ns_per_tick)}},
-      {"bulk_conversion_ns", measure_conversion(clock.get(), ns_per_tick)}};
+  const nlohmann::json report{{"cores", std::thread::hardware_concurrency()},
+                              {"runs",
+                               {measure(clock.get(), 1, ns_per_tick), measure(clock.get(), 4, ns_per_tick),
+                                measure(clock.get(), 16, ns_per_tick)}},
+                              {"paced",
+                               {measure_paced(1, 1000, ns_per_tick), measure_paced(1, 50'000, ns_per_tick),
+                                measure_paced(4, 50'000, ns_per_tick)}},
+                              {"bulk_conversion_ns", measure_conversion(clock.get(), ns_per_tick)}};
   std::cout << report.dump(2) << '\n';
   return kExitFine;
 }

@@ -18,13 +18,15 @@ class Work(NamedTuple):
 
 
 class Tally(NamedTuple):
-    """As bench/plant/application.cpp keeps it."""
+    """As bench/plant/worker.h keeps it."""
 
     stamps: int
     firings: int
     firings_on_time: int
     dropouts: int
     first_synced_ns: int
+    untrusted_ticks: int
+    untrusted_stamps: int
 
 
 TALLY = struct.Struct(f"{len(Tally._fields)}q")
@@ -44,24 +46,30 @@ class Applications:
         self.breaches.write_text("")
         self.work: dict[int, Work] = {}
 
-    def script(self, guest: int, clock: Path, work: Work) -> str:
-        """Shell text that starts one, at a drawn phase, in the shell's session but not as its child."""
+    def add(self, guest: int, work: Work) -> Path:
+        """Returns the file for its tally."""
         self.work[guest] = work
         tally = self.folder / f"tally-{guest}"
         tally.write_bytes(bytes(TALLY.size))
-        command = [*self.rig.tool("bench_application"), guest, clock, tally, *work, random.randrange(10**9),
-                   os.getpid()]
+        return tally
+
+    def script(self, guest: int, clock: Path, work: Work) -> str:
+        """Shell text that starts one, at a drawn phase, in the shell's session but not as its child."""
+        command = [*self.rig.tool("bench_application"), guest, clock, self.add(guest, work), *work,
+                   random.randrange(10**9), os.getpid()]
         return f"({shlex.join(map(str, command))} 2>>{shlex.quote(str(self.breaches))} &); "
 
     def tallies(self, guests: Iterable[int]) -> dict[int, Tally]:
         return {guest: Tally(*TALLY.unpack((self.folder / f"tally-{guest}").read_bytes()))
                 for guest in guests if guest in self.work}
 
-    def rates(self, before: dict[int, Tally], after: dict[int, Tally], seconds: float) -> list[Figure]:
-        if not before:
+    def done_since(self, before: dict[int, Tally]) -> dict[int, Tally]:
+        return {guest: Tally(*(late - early for early, late in zip(before[guest], after)))
+                for guest, after in self.tallies(before).items()}
+
+    def rates(self, done: dict[int, Tally], seconds: float) -> list[Figure]:
+        if not done:
             return []
-        done = {guest: Tally(*(late - early for early, late in zip(before[guest], after[guest])))
-                for guest in before}
         total = Tally(*map(sum, zip(*done.values())))
         asked = Work(*map(sum, zip(*(self.work[guest] for guest in done))))
         slowest = min(tally.stamps / seconds / self.work[guest].stamps_per_s for guest, tally in done.items())

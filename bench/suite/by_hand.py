@@ -30,12 +30,13 @@ def cpu_seconds(pid: int) -> float:
 def with_children(processes: list[Process]) -> list[int]:
     """An agent's watchdog is a process of its own."""
     pids = [process.pid for process in processes]
+    parents = set(pids)
     for stat in Path("/proc").glob("[0-9]*/stat"):
         try:
             parent = int(stat.read_text().rpartition(")")[2].split()[1])
         except OSError:  # It has ended.
             continue
-        if parent in pids:
+        if parent in parents:
             pids.append(int(stat.parent.name))
     return pids
 
@@ -64,16 +65,23 @@ def supervisor(path: Path) -> Iterator[None]:
             reader.join()
 
 
-def end_session(process: Process) -> None:
-    if process.returncode is None:  # Otherwise its id may be another's by now.
-        os.killpg(process.pid, signal.SIGKILL)
+def end_sessions(processes: Sequence[Process]) -> None:
+    """A process needs a core in order to die, so all are killed before any is waited for."""
+    for process in processes:
+        if process.returncode is None:  # Otherwise its id may be another's by now.
+            os.killpg(process.pid, signal.SIGKILL)
+    for process in processes:
         process.wait()
 
 
-def oscillator_options(rig: Rig, oscillator: str) -> list[str]:
-    """A process shares the host's oscillator by default. A release without the option knows own ones."""
+def guest_options(rig: Rig, oscillator: str, ring: bool = True) -> list[str]:
+    """A process shares the host's oscillator by default. A release without the option knows own ones.
+
+    A VM on the default carrier has no ring.
+    """
     usage = subprocess.run([rig.prefix / "bin/cotime-guest", "--help"], capture_output=True, text=True).stdout
-    return ["--oscillator", "own"] if oscillator == "own" and "--oscillator" in usage else []
+    own = oscillator == "own" and "--oscillator" in usage
+    return ["--oscillator", "own"] * own + ["--transport", "lane"] * (not ring)
 
 
 class Gate:
@@ -110,10 +118,16 @@ class Host:
         for _ in range(guests):
             self.add_guest()
         self.dead_daemons_cpu_s = 0.0
+        self.daemons: list[Process] = []  # Every launch.
+        self.sessions: list[Process] = []
         self.readings = self.disk / "readings"
         self.breaches = rig.out / "breaches.log"
 
         stack.enter_context(supervisor(self.shared / "notify"))
+        stack.callback(self.end)
+
+    def end(self) -> None:
+        end_sessions(self.sessions)
 
     def add_guest(self) -> int:
         """Each has its own folders, as a VM does. On a full host they would queue for a shared one's lock."""
@@ -131,7 +145,7 @@ class Host:
         """In a session of its own, which ends with the stack."""
         process = subprocess.Popen(command, stdin=stdin, stdout=self.log, stderr=self.log,
                                    env={**os.environ, **environment}, start_new_session=True)
-        self.stack.callback(end_session, process)
+        self.sessions.append(process)
         return process
 
     def command(self, program: str, *options: str | Path) -> list[str | Path]:
@@ -139,8 +153,18 @@ class Host:
 
     def launch_daemon(self, wrapper: Sequence[str] = TIED, stdin: int | None = None) -> Process:
         watched = {"NOTIFY_SOCKET": str(self.shared / "notify")}
-        return self.launch([*wrapper, *self.command("cotime-host", "--state", self.disk / "host",
-                                                    "--metrics", self.metrics)], watched, stdin)
+        command = self.command("cotime-host", "--state", self.disk / "host", "--metrics", self.metrics)
+        self.daemons.append(self.launch([*wrapper, *command], watched, stdin))
+        return self.daemons[-1]
+
+    def restart_daemon(self, wrapper: Sequence[str]) -> None:
+        self.dead_daemons_cpu_s += cpu_seconds(self.daemon.pid)
+        self.kill([self.daemon])
+        self.daemon = self.launch_daemon(wrapper)
+
+    def pids(self) -> set[int]:
+        """Of cotime's programs, dead daemons included."""
+        return set(with_children([*self.daemons, *self.agents]))
 
     def launch_agent(self, guest: int, wrapper: Sequence[str] = TIED, stdin: int | None = None) -> Process:
         command = self.command("cotime-guest", "--name", f"g{guest}", "--identity", f"g{guest}", "--clock",

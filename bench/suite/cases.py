@@ -8,25 +8,31 @@ import host_cases
 import program_cases
 import virtual_cases
 from audit_year import audit_year
+from cell import cell
 from commands import commands
 from costs import agent_cost, idle_host
 from figures import Outcome
 from full_host import Layout
-from goals import Goal, measure
+from goals import Goal, measure, resume
 from host_faults import churn, crash_loop
 from libvirt_commands import libvirt_commands
+from lost_cycles import lost_cycles
 from outage import outage
 from harness import Rig
 from packaged_slice import packaged_slice
 from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, POLLING, RING, SHARED, Setup
 from soak import soak
+from standby import idle_standby
+from time_spent import time_spent
 from unchanged import unchanged
 
 Case = Callable[[Rig], Outcome]
-ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice", "goal", "goal-own", "plant")
+ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice", "goal", "goal-own", "plant", "dense",
+                   "round", "cycles", "time", "cell", "standby", "resume")
 # These have the machine to themselves, whatever --jobs says.
 ALONE = ("full-host", "thousand", "cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet",
-         "plant", *(f"{row}/{case}" for row in ("goal", "goal-own") for case in ("512", "1024", "reads")))
+         "plant", "dense", "round", "cycles", "time", "cell", "standby", "resume",
+         *(f"{row}/{case}" for row in ("goal", "goal-own") for case in ("512", "1024", "reads")))
 FAULTS = ("frequent-stalls", "saturated-ring", "preempted-daemon", "crash-loop", "short-outage")
 GUESTS = {"own-128": AS_WRITTEN, "own-auto": AUTO, "shared-128": SHARED, "shared-auto": SHARED | AUTO}
 WAYS = {"default": AS_WRITTEN, "ring": RING, "lane": LANE, "no-floors": NO_FLOORS,
@@ -91,6 +97,9 @@ def on_a_full_host() -> dict[str, Case]:
                         cpu_target if (guests, cores) == (24, 8) else None)
             cases[f"full-host/{guests}-on-{cores}/{oscillator}"] = partial(measure, goal, oscillator)
         cases[f"thousand/{oscillator}"] = partial(measure, Goal(unprivileged(1024, 32)), oscillator)
+        for to_a_core in (64, 512):
+            goal = Goal(Layout(2 * to_a_core, 2, busy_guests=True))
+            cases[f"dense/{to_a_core}-to-a-core/{oscillator}"] = partial(measure, goal, oscillator)
     return cases
 
 
@@ -123,6 +132,52 @@ def goals() -> dict[str, Case]:
     return cases | {"goal/reads": program_cases.read_ratios}
 
 
+def after_a_pause() -> dict[str, Case]:
+    """The guests have no ring, as VMs on the default carrier have none."""
+    hosts = {"24-on-8": (Layout(24, 8, busy_guests=True), 0.05), "256-on-4": (Layout(256, 4), 0.1),
+             "loops": (Layout(24, 4, controllers="staggered", real_time="all"), 0.05)}
+    return {f"resume/{name}": partial(resume, Goal(layout, recovery_s=target, ring=False))
+            for name, (layout, target) in hosts.items()}
+
+
+def cost_of_a_round() -> dict[str, Case]:
+    """Each host comes twice: with no ring, as VMs on the default carrier are, and with one."""
+    loops = Layout(24, 4, controllers="staggered", free_cores=1, real_time="all")
+    hosts = {
+        "loops": (Goal(loops, round_us=15), "own"),
+        "isolated": (Goal(replace(loops, isolated=True), round_us=15), "own"),
+        "24-own": (Goal(Layout(24, 8, busy_guests=True), cpu_percent=30), "own"),
+        "512-own": (Goal(Layout(512, 32, applications=True), cpu_percent=263), "own"),
+        "1024-shared": (Goal(Layout(1024, 8), cpu_percent=80), "shared"),
+        "1024-own": (Goal(Layout(1024, 8), boot_s=2), "own"),
+        "4096-shared": (Goal(Layout(4096, 32)), "shared")}
+    # Their rates, and the share of each period for which they work.
+    controllers = {"sleeping": ([1000], 50), "spinning": ([1000], 100),
+                   "plant": ([1000, 2000, 4000, 8000], 30)}
+    cases: dict[str, Case] = {}
+    for way, ring in (("lane", False), ("ring", True)):
+        for name, (goal, oscillator) in hosts.items():
+            cases[f"round/{name}/{way}"] = partial(measure, replace(goal, ring=ring), oscillator)
+        for name, (rates_hz, busy_percent) in controllers.items():
+            cases[f"cycles/{name}/{way}"] = partial(lost_cycles, rates_hz, busy_percent, "own", ring)
+        cases[f"cycles/plant-shared/{way}"] = partial(lost_cycles, *controllers["plant"], "shared", ring)
+    cases |= {f"time/{name}": partial(time_spent, goal.layout, oscillator)
+              for name, (goal, oscillator) in hosts.items() if name != "isolated"}
+    return cases | {"time/crushed": partial(time_spent, Layout(1024, 2), "own")}
+
+
+def in_a_cell() -> dict[str, Case]:
+    return {f"cell/{oscillator}/{name}": partial(cell, oscillator, standby)
+            for oscillator in ("shared", "own") for name, standby in (("standby", True), ("alone", False))}
+
+
+def beside_a_daemon() -> dict[str, Case]:
+    loops = Layout(24, 4, controllers="staggered", free_cores=1, real_time="all")
+    hosts = {"busy": Layout(24, 8, busy_guests=True), "loops": loops,
+             "isolated": replace(loops, isolated=True), "no-free-core": replace(loops, free_cores=0)}
+    return {f"standby/{name}": partial(idle_standby, layout) for name, layout in hosts.items()}
+
+
 def in_virtual_time() -> dict[str, Case]:
     return {"paths": partial(virtual_cases.drawn, "scenarios/paths.toml", "--random-paths", 2000, AS_WRITTEN),
             "fleet": partial(virtual_cases.drawn, "scenarios/fleet.toml", "--random-faults", 400, AS_WRITTEN),
@@ -130,7 +185,8 @@ def in_virtual_time() -> dict[str, Case]:
             "audit": audit_year, "model": program_cases.model}
 
 
-CASES = goals() | on_a_full_host() | simulated() | on_the_real_counter() | in_virtual_time()
+CASES = (goals() | cost_of_a_round() | on_a_full_host() | simulated() | on_the_real_counter()
+         | in_a_cell() | beside_a_daemon() | after_a_pause() | in_virtual_time())
 
 
 def row_of(name: str) -> str:

@@ -7,7 +7,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from statistics import median
 
-from by_hand import Host, Process, cpu_seconds, oscillator_options, running_host, with_children
+from by_hand import Host, Process, cpu_seconds, guest_options, running_host, with_children
 from figures import Figure, Outcome
 from harness import Rig, on_cores
 from watch import PATIENCE_S, now, watching
@@ -22,17 +22,28 @@ class CpuMeter:
     def __init__(self, host: Host) -> None:
         self.host = host
         self.agents = with_children(host.agents)
+        self.rounds_before = self.rounds()
         self.start, self.before = now(), self.used()
+
+    def rounds(self) -> tuple[float, int]:
+        """Of all guests, with the time at which they were counted."""
+        asked, reports = now(), self.host.reports()
+        return asked, sum(report["rounds"] for report in reports)
 
     def used(self) -> tuple[float, float]:
         return (self.host.dead_daemons_cpu_s + cpu_seconds(self.host.daemon.pid),
                 sum(map(cpu_seconds, self.agents)))
 
-    def figures(self, target: float | None) -> list[Figure]:
+    def figures(self, target: float | None, round_target_us: float | None = None) -> list[Figure]:
         took = now() - self.start
         daemon, agents = (100 * (late - early) / took for early, late in zip(self.before, self.used()))
+        seconds, rounds = (late - early for early, late in zip(self.rounds_before, self.rounds()))
+        per_s = rounds / seconds
         return [Figure("CPU in all, of one core", daemon + agents, "%", target, column="CPU"),
-                Figure("the daemon's part", daemon, "%", column="daemon")]
+                Figure("the daemon's part", daemon, "%", column="daemon"),
+                Figure("a guest's rounds", per_s / len(self.host.agents), "/s", column="rounds"),
+                Figure("an agent's CPU for each round", 1e4 * agents / per_s if rounds else None, "us",
+                       round_target_us, column="round")]
 
 
 def wake_ups(process: Process, threads: Callable[[str], bool]) -> int:
@@ -61,7 +72,7 @@ def idle_host(rig: Rig, guests: int, cores: int | None = None, oscillator: str =
               target: float | None = None) -> Outcome:
     """The clocks are read only afterwards, since a core that a reader keeps awake is cheaper to wake."""
     with on_cores(sorted(os.sched_getaffinity(0))[:cores]), \
-            running_host(rig, guests, oscillator_options(rig, oscillator)) as host:
+            running_host(rig, guests, guest_options(rig, oscillator)) as host:
         time.sleep(SETTLING_S)
         meter = CpuMeter(host)
         time.sleep(rig.seconds or SETTLING_S)
@@ -81,7 +92,7 @@ def own_megabytes(pid: int) -> float:
 def agent_cost(rig: Rig, oscillator: str) -> Outcome:
     """Agents start one at a time. Each figure is the median agent's, with any child that it has."""
     with ExitStack() as stack:
-        host = Host(rig, stack, 24, oscillator_options(rig, oscillator), "off")
+        host = Host(rig, stack, 24, guest_options(rig, oscillator), "off")
         host.daemon = host.launch_daemon()
         gates = [host.gate() for _ in host.clocks]
         host.agents = [host.launch_agent(guest, gate.wrapper(), gate.exit)

@@ -30,10 +30,11 @@ class Outcome:
     checked: bool = False  # Whether any promise was checked.
     broken: list[str] = field(default_factory=list)  # Promises, and whatever else voids the figures.
     raw: dict[str, object] = field(default_factory=dict)  # All that the measuring programs printed.
+    tables: list[str] = field(default_factory=list)  # Lines of Markdown, which are printed last.
 
     def __add__(self, other: "Outcome") -> "Outcome":
         return Outcome(self.figures + other.figures, self.checked or other.checked,
-                       self.broken + other.broken, self.raw | other.raw)
+                       self.broken + other.broken, self.raw | other.raw, self.tables + other.tables)
 
 
 def spoken(value: float | None) -> str:

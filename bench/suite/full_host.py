@@ -16,7 +16,7 @@ from pathlib import Path
 
 from applications import Applications, Work, plant_mix
 from by_hand import Gate, Host, Process
-from controllers import Controllers
+from controllers import Controllers, Loop
 from figures import Outcome
 from harness import Rig
 from scheduling import TOP_PRIORITY, WEIGHTY, confined, loop, permitted
@@ -34,6 +34,8 @@ class Layout:
     cores: int  # A smaller machine gets as many guests for each core.
     busy_guests: bool = False  # Instead, each guest holds a loop, and is tied to a core.
     controllers: str = ""  # Instead, each core has a real-time loop. The phases are "staggered" or "drawn".
+    free_cores: int = 0  # Further cores, which only the daemon may use.
+    isolated: bool = False  # It may use no other.
     applications: bool = False
     busy_machine: bool = False  # For each of its cores, a loop that starts programs roams over them all.
     packaged_weight: bool = True
@@ -46,7 +48,9 @@ class FullHost(Host):
     def __init__(self, rig: Rig, stack: ExitStack, layout: Layout, agent_options: Sequence[str]) -> None:
         inherited = sorted(os.sched_getaffinity(0))
         self.layout = layout
-        self.cores, self.other_cores = inherited[:layout.cores], inherited[layout.cores:]
+        full = max(1, min(layout.cores, len(inherited) - layout.free_cores))
+        self.cores, self.other_cores = inherited[:full], inherited[full + layout.free_cores:]
+        self.daemons_cores = inherited[full if layout.isolated else 0:full + layout.free_cores]
         self.packaged_weight = layout.packaged_weight if rig.packaged_weight is None else rig.packaged_weight
         self.real_time = rig.real_time or layout.real_time
         if self.packaged_weight and not permitted(WEIGHTY):
@@ -61,16 +65,16 @@ class FullHost(Host):
         self.agents = [self.prepare_guest(guest, self.guests_gate, work if layout.applications else None)
                        for guest, work in enumerate(plant_mix(len(self.clocks)))]
         self.prepare_daemon()
-        self.controllers = Controllers(self, self.cores, self.phases_us()) if layout.controllers else None
+        self.controllers = Controllers(self, self.loops()) if layout.controllers else None
         for core in () if layout.busy_guests or layout.controllers else self.cores:
             self.launch([*confined([core]), "sh", "-c", loop()], {})
         for _ in inherited if layout.busy_machine else ():
             self.launch([*confined(inherited), "sh", "-c", loop("/bin/true")], {})
 
-    def phases_us(self) -> list[int]:
-        if self.layout.controllers == "drawn":
-            return [random.randrange(1000) for _ in self.cores]
-        return [1000 * turn // len(self.cores) for turn in range(len(self.cores))]
+    def loops(self) -> list[Loop]:
+        drawn = self.layout.controllers == "drawn"
+        return [Loop(core, 1000, 90, random.randrange(10**6) if drawn else 10**6 * turn // len(self.cores))
+                for turn, core in enumerate(self.cores)]
 
     def prepare_guest(self, guest: int, gate: Gate, work: Work | None) -> Process:
         busy = self.layout.busy_guests
@@ -83,7 +87,7 @@ class FullHost(Host):
     def prepare_daemon(self) -> None:
         """For the next start_daemon()."""
         gate = self.daemons_gate = self.gate()
-        wrapper = [*WEIGHTY * self.packaged_weight, *confined(self.cores, self.real_time != "none")]
+        wrapper = [*WEIGHTY * self.packaged_weight, *confined(self.daemons_cores, self.real_time != "none")]
         self.next_daemon = self.launch_daemon(gate.wrapper(wrapper), gate.exit)
 
     def start_daemon(self) -> float:
@@ -93,15 +97,16 @@ class FullHost(Host):
         return start
 
     def kill_daemon(self) -> None:
-        """If it is slow to end, this prints where its threads wait."""
+        """It is reaped only when the host ends. If it is slow to die, this prints where its threads wait."""
         with open(os.pidfd_open(self.daemon.pid), "rb", buffering=0) as ended:
-            self.daemon.kill()
+            os.kill(self.daemon.pid, signal.SIGKILL)
             while not select.select([ended], [], [], SLOW_DEATH_S)[0]:
                 with suppress(OSError):
                     waits = map(Path.read_text, Path(f"/proc/{self.daemon.pid}").glob("task/*/wchan"))
                     print("a killed daemon still waits in", *waits, file=sys.stderr)
-        self.daemon.wait()
-        self.daemons_that_failed += self.daemon.returncode != -signal.SIGKILL
+        # At a real-time priority, reaping it could spin for a second on a thread of its that we preempted.
+        ending = os.waitid(os.P_PID, self.daemon.pid, os.WEXITED | os.WNOWAIT)
+        self.daemons_that_failed += ending is None or ending.si_status != signal.SIGKILL
 
     def boot(self) -> float:
         start = self.start_daemon()
@@ -122,8 +127,17 @@ class FullHost(Host):
         self.signal_guests(signal.SIGCONT)
         return began, resumed
 
+    def restart(self) -> tuple[float, float]:
+        """The guests would ride out a restart, so a pause makes each of them need the new daemon.
+
+        Returns when that pause began, and when the daemon was launched.
+        """
+        self.kill_daemon()
+        paused, _ = self.pause()
+        return paused, self.start_daemon()
+
     def deaths(self) -> Outcome:
-        loops = self.controllers.processes if self.controllers else []
-        dead = self.daemons_that_failed + sum(process.poll() is not None for process in loops)
-        return super().deaths() + Outcome(
-            broken=[f"{dead} daemons or loops ended by themselves; see {self.log.name}"] if dead else [])
+        dead = self.daemons_that_failed
+        problems = [f"{dead} daemons ended by themselves; see {self.log.name}"] if dead else []
+        problems += self.controllers.problems() if self.controllers else []
+        return super().deaths() + Outcome(broken=problems)

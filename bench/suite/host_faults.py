@@ -11,6 +11,7 @@ from applications import LIGHT
 from by_hand import Gate, Process, cpu_seconds
 from figures import Figure
 from full_host import FullHost
+from scheduling import named_if_slow
 from watch import now
 
 CRASHES_PER_S = 2
@@ -31,7 +32,8 @@ class Schedule:
         self.start = now()
         for turn in range(self.turns):
             self.due = self.start + (turn + 1) / self.per_s
-            time.sleep(max(0, self.due - now()))
+            with named_if_slow("the sleep", wait := max(0, self.due - now())):
+                time.sleep(wait)
             yield turn
 
     def landed(self) -> None:
@@ -47,11 +49,15 @@ def crash_loop(host: FullHost, seconds: float) -> list[Figure]:
     """As its unit does, it starts the daemon again as soon as the last one is gone."""
     schedule = Schedule(CRASHES_PER_S, seconds)
     for _ in schedule:
-        host.dead_daemons_cpu_s += cpu_seconds(host.daemon.pid)
-        host.kill_daemon()
-        host.start_daemon()
+        with named_if_slow("counting the CPU"):
+            host.dead_daemons_cpu_s += cpu_seconds(host.daemon.pid)
+        with named_if_slow("the kill"):
+            host.kill_daemon()
+        with named_if_slow("the start"):
+            host.start_daemon()
         schedule.landed()
-        host.prepare_daemon()
+        with named_if_slow("the next launch"):
+            host.prepare_daemon()
     return schedule.figures("crashes and relaunches of the daemon")
 
 

@@ -1,8 +1,8 @@
 """Measures each goal beside its floor or peer, prints a table, and writes OUT/bench.json.
 
 Name rows, such as `ferrowind`, or single cases, such as `ferrowind/own-128/ring`. With none it runs all but
-`goal`, `goal-own`, `plant`, `long-outage`, `fleet`, `soak`, `thousand` and `slice`.
-It uses the cores that it inherits.
+`goal`, `goal-own`, `round`, `cycles`, `time`, `cell`, `plant`, `dense`, `long-outage`, `fleet`, `soak`,
+`thousand` and `slice`. It uses the cores that it inherits.
 The exit code is 1 if a promise broke and 3 if a case could not run; a missed target is a figure, not a
 failure.
 """
@@ -61,7 +61,8 @@ def main() -> int:
                         default=[row for row in rows if row not in ONLY_WHEN_NAMED])
     parser.add_argument("--prefix", type=Path, default=SOURCE / "build",
                         help="the build tree to measure, made with -DCOTIME_TESTS=ON; "
-                             "goal, full-host, thousand and cpu take any release's build or installation")
+                             "goal, round, cycles, time, cell, full-host, thousand and cpu take any "
+                             "release's build or installation")
     parser.add_argument("--tools", type=Path, default=SOURCE / "build",
                         help="this checkout's build tree, whose programs load and watch those hosts")
     parser.add_argument("--packaged-weight", action=argparse.BooleanOptionalAction,
@@ -112,6 +113,7 @@ def main() -> int:
         (arguments.out / "bench.json").write_text(json.dumps(report, indent=1))
     table.print_totals(outcomes)
     table.print_summary({name: outcomes[name] for name in chosen if name in outcomes}, arguments.brief)
+    table.print_tables(outcomes)
     return 1 if any(outcome.broken for outcome in outcomes.values()) else 3 * (len(outcomes) < len(results))
 
 

@@ -65,6 +65,12 @@ def print_summary(outcomes: dict[str, Outcome], brief: bool) -> None:
         above = headings
 
 
+def print_tables(outcomes: dict[str, Outcome]) -> None:
+    for name, outcome in outcomes.items():
+        if outcome.tables:
+            print(f"\n### {name}", *outcome.tables, sep="\n")
+
+
 def print_totals(outcomes: dict[str, Outcome]) -> None:
     verdicts = [figure.met for outcome in outcomes.values() for figure in outcome.figures]
     broken = ", ".join(name for name, outcome in outcomes.items() if outcome.broken)

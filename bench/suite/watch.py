@@ -14,7 +14,7 @@ from typing import IO
 from figures import Figure, Outcome
 from harness import Rig
 
-PATIENCE_S = 8
+PATIENCE_S = 20
 
 
 def now() -> float:

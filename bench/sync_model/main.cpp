@@ -10,9 +10,9 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
+#include "servo/sync/rig.h"
 #include "silence.h"
-#include "sync/rig.h"
 
 namespace cotime::sync::rig {
 namespace {

@@ -13,7 +13,7 @@
 #include <future>
 #include <vector>
 
-#include "sync/rig.h"
+#include "servo/sync/rig.h"
 
 namespace cotime::sync::rig {
 namespace {

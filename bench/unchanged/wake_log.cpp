@@ -10,7 +10,7 @@
 #include <cstdlib>
 #include <span>
 
-#include "base/kernel_clocks.h"
+#include "common/base/kernel_clocks.h"
 
 namespace {
 

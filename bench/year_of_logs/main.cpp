@@ -6,10 +6,10 @@
 
 #include <random>
 
-#include "base/errors.h"
-#include "events/files.h"
-#include "events/incident.h"
-#include "events/record.h"
+#include "common/base/errors.h"
+#include "storage/events/files.h"
+#include "storage/events/incident.h"
+#include "storage/events/record.h"
 
 namespace cotime {
 namespace {

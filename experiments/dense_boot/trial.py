@@ -18,7 +18,7 @@ from contextlib import ExitStack
 from itertools import cycle
 from pathlib import Path
 
-from by_hand import cpu_seconds, oscillator_options, with_children
+from by_hand import cpu_seconds, guest_options, with_children
 from full_host import FullHost, Layout
 from harness import Rig, on_cores
 from watch import now, watching
@@ -68,7 +68,7 @@ def record(host: FullHost, name: str, seconds: int) -> subprocess.Popen[bytes] |
 if "KNOBS" in os.environ:
     turn_knobs(os.environ.get("AT_BOOT", ""))
 with ExitStack() as stack:
-    host = Crowd(rig, stack, Layout(int(guests), int(cores)), oscillator_options(rig, oscillator))
+    host = Crowd(rig, stack, Layout(int(guests), int(cores)), guest_options(rig, oscillator))
     watch = stack.enter_context(watching(rig, host.clocks, host.other_cores))
     stack.enter_context(on_cores(host.other_cores or host.cores))
     perf = record(host, "boot.data", 7)

@@ -14,4 +14,4 @@ Each failed save took a version on one disk, those numbers were given out again 
 
 Records carry the date of their draft, and are ranked by that. See [calibration-order.md](../calibration-order.md).
 
-The test is `History.FailedSavesDoNotOutrankOneThatWasAcknowledgedWhileTheirDiskWasAway` in tests/store/histories_test.cpp.
+The test is `History.FailedSavesDoNotOutrankOneThatWasAcknowledgedWhileTheirDiskWasAway` in tests/storage/store/histories_test.cpp.

@@ -24,6 +24,6 @@ The fix rests on one figure: the guest's kernel takes over 1 ms to eject a devic
 **Where else.** The same stale look stood before every other store to the region: the bequest, the claim, the marker for lost files, the note of failed assumptions, the calibration's mailbox, the guest's own marker in the agent and in the sleep hook, and the takeover of a consent. Each has a guard now.
 Applications map the region read-only. QEMU cannot unplug the pmem device.
 
-**Tests.** `Unplugging.ARoundThatIsHeldUpWritesNothingIntoTheNewcomers`, in tests/guest/unplug_test.cpp, swaps the devices at six steps of a round on each path.
+**Tests.** `Unplugging.ARoundThatIsHeldUpWritesNothingIntoTheNewcomers`, in tests/agent/unplug_test.cpp, swaps the devices at six steps of a round on each path.
 
 **Cost.** Only with ivshmem: four system calls for each guard, and a signal for each millisecond that a round lasts.

@@ -14,4 +14,4 @@ A sync reads on one connection and writes on another, and SQLite's lock ends wit
 
 A sync holds `calibration.lock` from its read to its read-back. The file has mode 0600, since any user could lock the folder itself.
 
-The test is `StoresThatShareAFolderKeepEachOthersRecords` in tests/store/local_store_test.cpp.
+The test is `StoresThatShareAFolderKeepEachOthersRecords` in tests/storage/store/local_store_test.cpp.

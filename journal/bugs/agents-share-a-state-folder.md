@@ -8,7 +8,7 @@ Guests a and b had one folder, which nothing refuses and the manual does not for
 
 ## Cause
 
-The state folder has no lock, and `events.jsonl` and `last-page` name no guest. Each LocalStore loads every region's row and restores any that differs in identity, and writes its own copy of `displaced` over the table (src/store/local_store.cpp, `bring_up_to_date`).
+The state folder has no lock, and `events.jsonl` and `last-page` name no guest. Each LocalStore loads every region's row and restores any that differs in identity, and writes its own copy of `displaced` over the table (src/storage/store/local_store.cpp, `bring_up_to_date`).
 
 ## Fix
 
@@ -18,4 +18,4 @@ Sharing now works. A lock was turned down, since a dead agent on a hung disk wou
 - A process guest's events carry its name, and `cotime events` lists only those of the agent that it asks. With `--state` it lists the whole log.
 - `last-page` lists the last 256 boots of any guest, and each process guest has its own note of failed assumptions.
 
-The tests are in tests/store/test_state_folders.py, and `History.TwoAgentsWithOneFolderDoNotWriteOverEachOther`.
+The tests are in tests/storage/store/test_state_folders.py, and `History.TwoAgentsWithOneFolderDoNotWriteOverEachOther`.

@@ -6,6 +6,6 @@
 
 **Cause.** The whole document was written out anew. To indent those elements, all of their text was removed, and not only the white space.
 
-**Fix.** The parsed document only says where things are. cotime's lines are spliced into the user's text, and cut out of it again (src/vm/xml_text.cpp). Removing only white space would have cured this case, and still have changed quotes, line ends and character references.
+**Fix.** The parsed document only says where things are. cotime's lines are spliced into the user's text, and cut out of it again (src/hypervisor/xml_text.cpp). Removing only white space would have cured this case, and still have changed quotes, line ends and character references.
 
 **Test.** The drawn definitions in tests/packaging/test_attach_edits.py hold template lines, comments and CDATA.

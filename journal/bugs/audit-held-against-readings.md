@@ -18,7 +18,7 @@ Each was then asked about through the regions, the daemon's state folder and the
 | An agent had been dead for 13 s, within its margin. `audit --state` with no name left that guest out and said good | A guest whose record had ended was taken to have left | It stays until its log says that it left |
 | With no guest named, the text did not say which single guest it had judged | | It does |
 
-The tests are in tests/events: history_test.cpp, status_changes_test.cpp and test_audit.py.
+The tests are in tests/storage/events: history_test.cpp, status_changes_test.cpp and test_audit.py.
 
 ## Where `good` said more than is known
 

@@ -25,4 +25,4 @@ A clock that has only just been SYNCED may drift too far to be confirmed. Of 68 
 
 **What went wrong on the way.** The lengths are rounded, so a sliver of `unconfirmed` stood before each wrong stretch. The record now ignores half a millisecond, which the widening of a dropout covers.
 
-**Tests.** `test_a_jump_that_a_marker_hides_from_the_next_exchange_is_not_called_good`, and the fault `hide_a_jump` in tests/events/test_random_faults.py. record_test.cpp and statistics_test.cpp have the rule.
+**Tests.** `test_a_jump_that_a_marker_hides_from_the_next_exchange_is_not_called_good`, and the fault `hide_a_jump` in tests/storage/events/test_random_faults.py. record_test.cpp and statistics_test.cpp have the rule.

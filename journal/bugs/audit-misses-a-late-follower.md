@@ -46,15 +46,15 @@ In a container, that is also so if the clock is on a new file system. Root's age
 **Cost.** An agent without root, which is launched again on its old state folder after its region was deleted with no daemon running, is unknown until `PATH.old-*` is deleted. That history is the same as the loss. Delete `last-page` with the rest, or use `provision --remove`.
 
 **Still open** if the state folder is lost too, along with `daemon.lock` or under an agent without root. That is a first launch in every file, so the proof above holds.
-Root could search at every first launch, but a crowd's boot would then be unknown for minutes. `test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good`, in tests/events/test_old_handles.py, has six cases, and this one is expected to fail.
+Root could search at every first launch, but a crowd's boot would then be unknown for minutes. `test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good`, in tests/storage/events/test_old_handles.py, has six cases, and this one is expected to fail.
 
 ## Two changes at once
 
-The tester of the operator's tools changed `clock` at the restart that upgrades from 0.6.0, and both audits said good beside an application on the last path. That release named a boot only together with the path.
-A process's region never outlasts a boot, so any such name in it now counts as this boot's, and the witnesses decide. A VM's region does outlast its boots, so there the new agent finds the same as after a reboot.
 If `name` changes along with `clock`, the agent has a new region and a new page, which is a first launch again. The state folder that was kept cannot say otherwise, since guests may share one.
 Let the old guest's agent stop, and another guest be launched for the first time on that state folder. Every file is then the same as after the renaming, and the new name's time is truly good. So no fix is possible under the new name. The applications are left under the old one, whose audit is not good, and neither is the host's.
-`test_nor_is_one_on_the_last_path_if_something_else_changes_too` has both cases for a process, and the second is expected to fail.
+`test_a_reading_on_the_last_path_is_not_good_if_the_guests_name_changes_too` is expected to fail.
+
+Nothing is left to try in either case. The manual says [what `good` speaks for](../../docs/reference/audit.md#what-good-speaks-for).
 
 **Tests.** `test_the_reading_in_which_an_idle_application_follows_a_lost_page_is_not_called_good` has five kinds of loss, each with a restart of the agent.
 The random faults no longer excuse the reading that follows, and have a second application that reads every 0.7 s.

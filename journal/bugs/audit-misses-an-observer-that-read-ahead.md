@@ -18,7 +18,9 @@ The agent is SYNCED, and `cotime audit` calls that hour good. Each of the handle
 
 So it fails for any user who has two programs, and one short-lived observer in a leap of years would take the audit away for the rest of the boot. Any user could also do that on purpose.
 A second word that never falls would mend the two middle rows, but not the last. One store by any user would do it, so the patch is not safe to keep.
-Left to try: a count of the handles that stand, which ends with their processes. Or a handle that stands says so in its trail at each reading. The record would then have to wait for the main thread, since a trail can stall whoever reads it.
+
+**What is left is a new mechanism in the trails,** which are a finished part: a count of the handles that stand, or a word that each writes at every reading. Neither was built, since neither could make the verdict right.
+The agent cannot check such a word, because an honest one and a false one follow the same rounds. If it believes it, any user can take the audit away for as long as it likes. If it does not, this bug stays. So the manual says that `good` speaks for members.
 
 **With no trail, no fix is possible.** Take two histories with the same two jumps, in one of which the observer reads between them. It can write none of the clock's files, so the agent sees the same in both.
 
@@ -27,4 +29,4 @@ Left to try: a count of the handles that stand, which ends with their processes.
 | The handle tells the agent through its socket | A sandbox may forbid that, which is often why it is an observer. It would narrow the bug, and not close it |
 | No time is good after a leap that the agent saw, until the clock has passed it | That misses this case, and makes years unknown after a leap of years |
 
-**Test.** `test_a_reading_of_an_observer_that_had_read_ahead_is_not_good`, in tests/events/test_old_handles.py, is expected to fail.
+**Test.** `test_a_reading_of_an_observer_that_had_read_ahead_is_not_good`, in tests/storage/events/test_old_handles.py, is expected to fail.

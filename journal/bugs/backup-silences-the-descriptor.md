@@ -8,4 +8,4 @@
 
 **Fix.** Nobody does that while a tick is held.
 
-**Test.** `CycleInALoop.IsNotSilencedByABackupThatCannotTakeTheTick`, in tests/clock/cycle_test.cpp.
+**Test.** `CycleInALoop.IsNotSilencedByABackupThatCannotTakeTheTick`, in tests/clock/page/cycle_test.cpp.

@@ -11,4 +11,4 @@ The metrics did not have it, so `CotimeGuestHasNoAgent` could not fire. With 100
 
 **What it cannot show.** A launch that failed before it had chosen a name belongs to no folder, and one whose hook did not run has no record. `cotime vms` and the doctor name both, since they ask libvirt.
 
-**Test.** `test_a_vm_that_was_launched_with_a_blank_device_has_a_series`, in tests/cli/test_true_causes.py.
+**Test.** `test_a_vm_that_was_launched_with_a_blank_device_has_a_series`, in tests/tools/cli/test_true_causes.py.

@@ -17,4 +17,4 @@ when the module is loaded or when a writer closes the device, so that turning th
 
 With the option, a write stays unseen if root turns writes off again before udev or the agent has looked. That is part of [what is seen only afterwards](moved-tsc-is-seen-only-afterwards.md).
 
-**Tests.** `Tainted` in tests/platform/cpu_history_test.cpp, and `test_a_taint_from_the_boot_costs_the_bound_only_once_writes_are_allowed` in tests/packaging/test_vcpus.py.
+**Tests.** `Tainted` in tests/common/platform/cpu_history_test.cpp, and `test_a_taint_from_the_boot_costs_the_bound_only_once_writes_are_allowed` in tests/packaging/test_vcpus.py.

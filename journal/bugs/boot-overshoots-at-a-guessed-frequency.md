@@ -10,4 +10,4 @@ In a boot that is a guess from two stalled exchanges, hundreds of ppm off. On a 
 **Fix.** The agent notes whether its frequency has settled, and forgets that when a proof excludes it. Until then a clock that is behind runs at its edge's frequency, which cannot pass the truth. Being slow costs it no order. The same three runs then overshot by 96 ns at most.
 A clock that is ahead is left as it was. It can get there in a boot only by running too fast, and the proof of that also limits its frequency.
 
-**Test.** `Boot.ACatchUpAtAGuessedFrequencyDoesNotOvershoot`, in tests/sync/recovery_test.cpp, overshoots by 180 to 314 µs without the fix. It must stall one direction only: with equal stalls the guess is right.
+**Test.** `Boot.ACatchUpAtAGuessedFrequencyDoesNotOvershoot`, in tests/servo/sync/recovery_test.cpp, overshoots by 180 to 314 µs without the fix. It must stall one direction only: with equal stalls the guess is right.

@@ -14,7 +14,7 @@ Up to 250 ns of a stored value fades, since it may be out of date. The faded val
 
 `Asymmetry` keeps the stored value apart from the one in use, and gives it up only when the round trip has moved as well, or is too short to hold it. Adding back only what had faded is not enough, since the value also follows a line that the fading has bent.
 
-The tests are in tests/sync/stored_values_test.cpp.
+The tests are in tests/servo/sync/stored_values_test.cpp.
 
 ## On the real programs
 

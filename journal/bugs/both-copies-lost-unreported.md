@@ -11,4 +11,4 @@ It now keeps that record on offer until a copy has turned up. `Services.BothCopi
 
 **Why no fix is possible otherwise.** Two empty disks and a new region are exactly what a guest's first start has. A note that a record once existed would be a third copy, and could be lost with the others.
 
-**Test.** `Services.TheLossOfBothCopiesIsReported`, in tests/store, expected to fail.
+**Test.** `Services.TheLossOfBothCopiesIsReported`, in tests/storage/store, expected to fail.

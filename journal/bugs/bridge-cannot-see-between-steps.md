@@ -9,4 +9,4 @@
 **Why no fix is possible.** The bridge gets the same pairs, the same notice and the same number whether the stamp is from the first pass or the second. Nor can it tell one step from two that partly cancel, and the first may be of any size. So the only true answer would be no bound ever again after any step, and chronyd steps after every pause.
 A thread that waits for the kernel's notice would see most such steps, but not two that come before it has run. Convert each batch as it comes.
 
-**Test.** `Bridged.NorDoesOneFromTheFuturePassForALaterOne` in tests/clock/bridge_test.cpp, expected to fail.
+**Test.** `Bridged.AStampFromBetweenAStepAheadAndItsUndoingDoesNotPassForALaterOne` in tests/library/api/bridge_test.cpp, expected to fail.

@@ -20,8 +20,6 @@ The weight is not always enough. With loops at 80% on a very busy VM, three runs
 
 With fast loops, one busy task on each of two cores is enough. At 8 kHz and 85% a gap lasts 19 µs, and only about one round in fifty has a quick exchange. Marked guests were not all back within 4 s in three runs of three.
 
-**Tests.** tests/sim/live/test_crushed_hosts.py is expected to fail. A wrong reading there is a plain failure.
-
 ## With 64 busy guests to a core, an agent starts late
 
 **Found by** [the check before the release](../release-check.md). With 512 busy guests on 8 cores and no real-time priority, 13 of 568 starts missed the 3 s, the worst with 4.84 s. No reading was wrong.
@@ -51,11 +49,16 @@ Only guests that are processes share such locks. A VM has a kernel of its own.
 | the same, in a longer run | 2 of 10 | not sampled |
 | no such renaming or deleting (`experiments/agent_start/fewer-locks.patch`) | 2 of 10 | that of `daemon.lock`, and that of System V shared memory |
 
-So the queue only moves to the next lock, and a new region needs at least one. The patch was not kept.
+So the queue only moves to the next lock, and a new region needs at least one. The patch was not kept then. The same change [was made later](../idle-agent.md), for crowds on many cores.
 
 **What is beyond any design.** An agent that shares its guest with one loop gets 23 ms of CPU in 3 s at 64 guests to a core, and 2.9 ms at 512. On a VM whose other cores were full, the main threads of 48 starts used 15 to 21 ms, and waited 1.3 to 2.3 s for a core.
 The slowest starts of those three runs took 2.9 to 3.7 s. So 512 to a core leaves about the time to load a program, but 64 is only a matter of a cheaper start.
 
 **Not tried.** An agent that may take a real-time priority could start at the least one, as the daemon does. The thread that asks for a priority is not the cause, since these agents start none.
 
-**Tests.** Two are expected to fail. tests/guest/test_dense_start.py has 512 guests on one core. tests/guest/test_dense_boot.py has 64, and boots them until a boot takes over 3 s. If 40 boots are all in time, it doubles the guests, so that a faster machine fails it too.
+## Tests
+
+tests/sim/virtual/test_crushed_hosts.py has an expected failure for the loops, and one for 64 guests to a core. Virtual time forces the slowness, but has neither the loader nor the kernel's locks.
+tests/sim/live/test_crushed_hosts.py checks that no reading is wrong beside real loops, and tests/agent/test_dense_boot.py that 64 real agents on one core are SYNCED in the end. The benchmarks `goal-own/loops/busy` and `dense` measure how late the guests are, and check every promise but the 3 s.
+
+The expected failures used to be live. They needed a slow machine in order to pass, and two of them had the whole machine to themselves.

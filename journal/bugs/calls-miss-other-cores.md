@@ -23,4 +23,4 @@ Four guests were back in 0.3 to 1.2 s, after each of 24 markers.
 
 **What is left.** Only loops of 1 kHz were tried. Slower ones may have their gaps beyond the delay's reach.
 
-**Test.** tests/host/test_real_time_loops.py, with the daemon on two cores.
+**Test.** tests/daemon/test_real_time_loops.py, with the daemon on two cores.

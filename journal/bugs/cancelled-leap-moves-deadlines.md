@@ -10,4 +10,4 @@
 
 At first only deadlines heeded the flag, and only a step that a daemon had seen raised it. A second tester showed both. The kernel does not tell whether its leap is still armed, so the boot's first daemon now doubts any that it finds announced.
 
-**Test.** `Leap.BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped` in tests/utc/calendar_test.cpp. Also tests/utc/test_cancelled_leap.py.
+**Test.** `Leap.BoundsNoDeadlineBeyondItOnceTheClockHasBeenStepped` in tests/daemon/utc/calendar_test.cpp. Also tests/daemon/utc/test_cancelled_leap.py.

@@ -10,4 +10,4 @@
 Looks within those 10 ms are passed over, since the kernel applies a real leap only at its next tick. Had they extended the segment, they would have stayed wrong for good.
 Dropping the announcement at every step was the other option. A time daemon that lowers the flag and raises it again between two reports would then get a real leap unannounced.
 
-**Test.** `test_a_leap_that_is_announced_but_does_not_come_leaves_no_wrong_translation`, in tests/utc/test_cancelled_leap.py. It uses a stand-in for the kernel.
+**Test.** `test_a_leap_that_is_announced_but_does_not_come_leaves_no_wrong_translation`, in tests/daemon/utc/test_cancelled_leap.py. It uses a stand-in for the kernel.

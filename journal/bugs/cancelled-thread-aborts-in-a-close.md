@@ -8,4 +8,4 @@
 
 **Fix.** Both turn cancellation off. That covers every descriptor that the library closes. The calls that open or follow the clock did so already.
 
-**Test.** `Cycle.AThreadThatIsCancelledWhileAwakeMayUseABridgeAndCloseItsDescriptors`, in tests/clock/cycle_test.cpp.
+**Test.** `Cycle.AThreadThatIsCancelledWhileAwakeMayUseABridgeAndCloseItsDescriptors`, in tests/clock/page/cycle_test.cpp.

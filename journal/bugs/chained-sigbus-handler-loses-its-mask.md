@@ -8,4 +8,4 @@
 
 **Fix.** The library installs its handler with the earlier one's mask and SA_NODEFER.
 
-**Tests.** `test_a_programs_own_handler_for_sigbus_keeps_its_mask_and_flags` in tests/clock/test_hampered_readers.py.
+**Tests.** `test_a_programs_own_handler_for_sigbus_keeps_its_mask_and_flags` in tests/clock/page/test_hampered_readers.py.

@@ -11,4 +11,4 @@ With no signal in the child, or with 0.4.0, it was `ON_TIME`.
 
 **Fix.** In a forked child, put the replaced descriptor back and drop the pipe, through `os.register_at_fork`.
 
-**Test.** `test_a_childs_signal_does_not_end_the_wait`, in tests/python/test_signals.py.
+**Test.** `test_a_childs_signal_does_not_end_the_wait`, in tests/library/python/test_signals.py.

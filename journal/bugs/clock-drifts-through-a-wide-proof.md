@@ -25,7 +25,7 @@ So the clock would have to be outside the proof before it gets a bound.
 
 A better guess of the frequency would make the crossings smaller. It would not prevent them.
 
-**Test.** `StandingClock.DoesNotDriftThroughTheTruthInsideAWideProof`, in tests/sync/recovery_test.cpp, is expected to fail.
+**Test.** `StandingClock.DoesNotDriftThroughTheTruthInsideAWideProof`, in tests/servo/sync/recovery_test.cpp, is expected to fail.
 
 **On the [ceiling](../ceiling.md)** that test passes, and has lost its mark. We did not trace why. With stalls of up to 100 ms in nine exchanges of ten, 6 hosts of 3,000 still overshoot, by up to 6.3 µs.
 We traced two. Each was paused before it had measured its frequency, and then coasted for half a second inside a proof that was milliseconds wide, 60 to 70 ppm off.
@@ -34,3 +34,6 @@ We traced two. Each was paused before it had measured its frequency, and then co
 But it looks only at bounded readings. Such a clock still passes the truth, on its way to an edge that is up to milliseconds below, and the application has lost its bound as well. We did not keep it.
 
 `test_a_young_clock_does_not_drift_through_the_truth_in_long_stalls`, in tests/sim/virtual/test_fleet.py, is expected to fail.
+
+**What this is not.** A clock whose first exchange was a good one knows its side, however wide the proof then grows. [That overshoot](new-crystal-outruns-the-leeway.md) is fixed.
+On 3,000 fresh hosts of the test's scenario, the same three overshot before that fix and after, by up to 6.7 µs. The test now also fails if more than one of its 200 hosts overshoots, or any by over 32 µs.

@@ -12,4 +12,4 @@ And a guest's line was listed up to the next SYNCED, which a step could put befo
 
 **Cost.** After a step back, a guest's time is unknown wherever the clock had shown it since the machine's boot, even if the guest did not yet exist then.
 
-**Tests.** In tests/events/record_test.cpp: `ASecondPassIsNotGoodByTheProofOfTheFirst`, `AFirstPassIsNotGoodByTheProofOfTheSecond`, `TheFirstPassBeganBeforeTheRecordDid` and `AReaderFindsAStepThatNoWriterSaw`.
+**Tests.** In tests/storage/events/record_test.cpp: `ASecondPassIsNotGoodByTheProofOfTheFirst`, `AFirstPassIsNotGoodByTheProofOfTheSecond`, `TheFirstPassBeganBeforeTheRecordDid` and `AReaderFindsAStepThatNoWriterSaw`.

@@ -16,4 +16,4 @@ The sleep hook's `suspend` waits in the same way. `status`, which `new-epoch` se
 
 The first attempt left `status` out, and the second row stayed as it was.
 
-**Test.** `test_a_stop_waits_for_no_command_that_waits_for_a_round`, in tests/guest/test_epochs.py.
+**Test.** `test_a_stop_waits_for_no_command_that_waits_for_a_round`, in tests/agent/test_epochs.py.

@@ -14,4 +14,4 @@ A wait that timed out was taken for the answer "no".
 
 The agent notes the consent, and the command exits 3. The next round that has evidence uses the consent if it needs it, and otherwise forgets it.
 
-The test is `test_consent_that_is_given_while_the_daemon_is_down_stands` in tests/cli/test_status.py.
+The test is `test_consent_that_is_given_while_the_daemon_is_down_stands` in tests/tools/cli/test_status.py.

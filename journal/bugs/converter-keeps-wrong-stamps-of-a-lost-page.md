@@ -18,7 +18,7 @@ The region's claim alone would not do: a running agent changes it before the new
 **Limit.** A read notices the loss only once the old agent has been silent for half a second. Until then the handle's conversions are [as wrong as its readings](lost-page-stays-wrong-for-half-a-second.md).
 If the region was lost too, the handle may follow only half a second after its first read, and its stamps keep their bound until then: in 1 run of 116. Such a stretch is [never found wrong](lost-page-hides-a-wrong-stretch.md).
 
-**Test.** `Damage.AHandleThatOnlyConvertsTakesNoBoundFromAPageThatWasLostWithNoAgent`, in tests/clock/damage_test.cpp.
+**Test.** `Damage.AHandleThatOnlyConvertsTakesNoBoundFromAPageThatWasLostWithNoAgent`, in tests/clock/page/damage_test.cpp.
 
 **The half second after the first read** came from a handle that was no longer SYNCED, and so waited to see whether the daemon was silent. Any handle with a bound can tell the age of the daemon's last word, and now does.
 [One that finds its region gone](resumed-agent-publishes-on-lost-files.md) vouches only for confirmed stamps. What is left is [the time before it looks](synced-on-lost-files.md), and a handle that has no bound itself.

@@ -8,4 +8,4 @@
 
 **Fix.** Both call `vm::mark_region`.
 
-**Test.** `test_so_is_it_for_the_hook_of_a_cpu_that_comes_online`, in tests/host/test_marking.py.
+**Test.** `test_so_is_it_for_the_hook_of_a_cpu_that_comes_online`, in tests/daemon/test_marking.py.

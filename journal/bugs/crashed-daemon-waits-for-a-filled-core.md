@@ -15,4 +15,4 @@ A killed thread has to run to end. The daemon moves a starved responder to anoth
 The daemon has a second process, `cotime-mover`. The kernel wakes it when the daemon's main thread has ended, and it moves the threads that are left to its own core. It holds no descriptor and uses no CPU until then.
 A successor could do the same, but systemd starts none until the daemon has ended. If real-time tasks fill every core that the daemon may use, no successor could run either.
 
-The test is `test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_guests_margin`, in tests/guest/test_scheduling.py.
+The test is `test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_guests_margin`, in tests/agent/test_scheduling.py.

@@ -8,5 +8,5 @@
 
 **Fix.** That mapping is guarded too, and its loss counts as the page's. Zeros give a counter of 0, so the handle stands at its mark, unbounded.
 
-**Test.** `test_a_program_survives_its_counter_file_being_cut_short`, in tests/clock/test_hampered_readers.py.
+**Test.** `test_a_program_survives_its_counter_file_being_cut_short`, in tests/clock/page/test_hampered_readers.py.
 `Damage.AHandleOutlivesItsCounterFile` checks the reading.

@@ -8,4 +8,4 @@
 
 **Fix.** The tool and the hooks have it too. `regions::change_region` makes the file whole and repeats its change if a page was lost meanwhile, and fails for that guest alone after three tries.
 
-**Tests.** `test_a_region_that_keeps_being_cut_short_leaves_no_other_guest_unmarked`, in tests/host/test_marking.py.
+**Tests.** `test_a_region_that_keeps_being_cut_short_leaves_no_other_guest_unmarked`, in tests/daemon/test_marking.py.

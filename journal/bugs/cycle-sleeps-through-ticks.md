@@ -18,4 +18,4 @@ The first setting of the clock also changes the epoch, and so counted as a disru
 
 Our first test of that last case failed with the fix too. It raised two markers before the agent had looked, and those count as one disruption.
 
-**Tests.** `Cycle.ReportsASecondDisruptionWithinThePeriodAtOnce`, `Cycle.LosesNoTickToADisruptionThatIsOverBeforeItsNextReturn` and `CycleAtBoot.GivesTheFirstTickAfterTheClockIsSet`, in tests/clock/cycle_test.cpp.
+**Tests.** `Cycle.ReportsASecondDisruptionWithinThePeriodAtOnce`, `Cycle.LosesNoTickToADisruptionThatIsOverBeforeItsNextReturn` and `CycleAtBoot.GivesTheFirstTickAfterTheClockIsSet`, in tests/clock/page/cycle_test.cpp.

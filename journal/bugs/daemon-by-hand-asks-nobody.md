@@ -8,6 +8,7 @@
 
 **Fix.** `auto` asks ptp4l wherever its socket is there. `cotime qualify` and the simulator pass `off`. Some forty places in the tests start a daemon, so CTest and rig.py set `COTIME_TIME_SOURCE=off` for them all.
 Outside its unit the daemon sends to chronyd's port only if `/run/chrony` exists, so a machine with neither program gets no message.
-It also leaves alone a ptp4l that it may not ask. At first it called that `unreachable`, and so a plain user's daemon called a sound clock unsynchronized.
+A ptp4l that it may not ask is `unreachable`, so a plain user's daemon calls a sound clock unsynchronized. 0.7.0 left such a ptp4l alone for that reason, but then the doctor said `ok` of a host whose grandmaster might be gone.
+The false warning is the lesser harm, and linuxptp 4's read-only socket avoids it.
 
-**Test.** `test_a_daemon_that_is_started_by_hand_sees_that_the_grandmaster_is_lost` in tests/utc/test_ptp4l.py.
+**Test.** `test_a_daemon_that_is_started_by_hand_sees_that_the_grandmaster_is_lost` in tests/daemon/utc/test_ptp4l.py.

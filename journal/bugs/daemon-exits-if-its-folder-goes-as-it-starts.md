@@ -10,4 +10,4 @@
 
 **The same mistake elsewhere.** The test removes the folder after each `close` of a start in turn. The agent survived that for its regions and for its clock's folder.
 
-**Test.** tests/host/test_losses_at_a_start.py. Without the fix it fails at the seventh step.
+**Test.** tests/daemon/test_losses_at_a_start.py. Without the fix it fails at the seventh step.

@@ -18,4 +18,4 @@
 
 **Cost.** Only root can remove a guest that root provisioned, or let a new group use a ring that root has taken over.
 
-**Test.** `test_the_daemons_user_provisions_for_the_same_group_after_root` and the one after it, in tests/host/test_lesser_users.py.
+**Test.** `test_the_daemons_user_provisions_for_the_same_group_after_root` and the one after it, in tests/daemon/test_lesser_users.py.

@@ -8,4 +8,4 @@
 
 **Fix.** A damaged record counts as missing. Its VM still keeps its region, since its QEMU has that open.
 
-**Tests.** `Hook.ADamagedRecordCostsNoOtherVmItsRegion`, in tests/vm/hook_test.cpp.
+**Tests.** `Hook.ADamagedRecordCostsNoOtherVmItsRegion`, in tests/hypervisor/hook_test.cpp.

@@ -8,4 +8,4 @@
 
 **Fix.** An alarm keeps the tie. For a reference that can step back, it is loosened by 1 s, the largest step within one timescale. SYNCED now takes 0.12 s.
 
-**Test.** `Terms.KeepOrderThroughAlarms`, in tests/clock/terms_test.cpp, which makes jumps under dated markers between alarms.
+**Test.** `Terms.KeepOrderThroughAlarms`, in tests/clock/page/terms_test.cpp, which makes jumps under dated markers between alarms.

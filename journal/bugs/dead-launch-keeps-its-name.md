@@ -8,4 +8,4 @@
 
 **Fix.** A record names the libvirt daemon that began the launch, by pid and start time. Each `prepare` ends the launches whose daemon is dead and whose region no process has open. `mark` also takes a VM's name in libvirt, whatever its region is called.
 
-**Tests.** `Hook.ALaunchThatNeverRanGivesUpItsName` and `Hook.AVmThatOutlivesItsLibvirtdKeepsItsRegion`, in tests/vm/hook_test.cpp. `test_a_vm_is_marked_by_its_name_whatever_its_region_is_called`, in tests/host/test_lesser_users.py.
+**Tests.** `Hook.ALaunchThatNeverRanGivesUpItsName` and `Hook.AVmThatOutlivesItsLibvirtdKeepsItsRegion`, in tests/hypervisor/hook_test.cpp. `test_a_vm_is_marked_by_its_name_whatever_its_region_is_called`, in tests/daemon/test_lesser_users.py.

@@ -13,4 +13,4 @@ The first version [missed arrays](near-deadline-lends-its-bound.md).
 
 **Cost.** Such a deadline is unbounded. Its time is the same as before. A program that still has 0.4.0's library gets the old bound.
 
-**Test.** The two `DistantDeadline` tests in tests/utc/calendar_test.cpp. The first case, run again, is unbounded before the announcement.
+**Test.** The two `DistantDeadline` tests in tests/daemon/utc/calendar_test.cpp. The first case, run again, is unbounded before the announcement.

@@ -15,4 +15,4 @@ The other direction used the same check, but its bound is the translation's alon
 
 **Cost.** A handle in a private epoch gets no bound for a past moment, even if the timescale has not changed.
 
-**Test.** `Api.APrivateEpochGetsNoBoundInEitherDirection`, in tests/utc/api_test.cpp.
+**Test.** `Api.APrivateEpochGetsNoBoundInEitherDirection`, in tests/daemon/utc/api_test.cpp.

@@ -8,4 +8,4 @@
 
 **Fix.** While such trouble stands, the daemon asks who owns the folder. If another does, it exits with 3, as it would at its start. Both still serve for the moment between its waking and that look.
 
-**Test.** `test_a_daemon_that_lost_its_lock_while_stopped_yields_to_the_next`, in tests/host/test_resources.py.
+**Test.** `test_a_daemon_that_lost_its_lock_while_stopped_yields_to_the_next`, in tests/daemon/test_resources.py.

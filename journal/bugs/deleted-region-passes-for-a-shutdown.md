@@ -24,4 +24,4 @@ It now logs `guest_missing`, which is not planned, whenever it did not see the g
 The daemon now says nothing of a deleted region while anybody has it, and after a second logs `region_deleted`. The second allows for a command such as `status`. On an overlay, or for another user's file, the kernel gives no lease, and the line is still `guest_stopped`.
 `test_a_paused_vm_with_no_record_of_its_launch_has_not_stopped` shows it.
 
-**Tests.** `test_a_region_that_is_deleted_under_a_running_guest_is_no_shutdown` and `test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown`, in tests/cli/test_gaps_in_the_record.py, and `test_a_launched_vm_whose_region_is_deleted_has_not_stopped`, in tests/cli/test_true_causes.py.
+**Tests.** `test_a_region_that_is_deleted_under_a_running_guest_is_no_shutdown` and `test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown`, in tests/tools/cli/test_gaps_in_the_record.py, and `test_a_launched_vm_whose_region_is_deleted_has_not_stopped`, in tests/tools/cli/test_true_causes.py.

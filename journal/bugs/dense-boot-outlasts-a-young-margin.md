@@ -13,5 +13,5 @@ And the longer margin that a new agent in a dense crowd waited for was asked onl
 **Still open** for 1,024 own oscillators on 4 cores. The release's benchmark had a dropout there in three runs of three, of 0.39 to 1.56 s. We did not trace them, or see when they came.
 The known issues list that with [the other hosts that have too little CPU](busy-guests-beside-heavy-real-time-loops.md). It has no test of its own.
 
-**Tests.** `LogInACrowd.*`, in tests/guest/event_log_test.cpp; `ItDoesNotSaveByItselfWhileACrowdMayBeBooting`, in tests/store/services_test.cpp; and `AgentMachine.SoDoesOneWhoseMarginGrowsSlowly`, in tests/rounds/agent_machine_test.cpp.
+**Tests.** `LogInACrowd.*`, in tests/agent/event_log_test.cpp; `ItDoesNotSaveByItselfWhileACrowdMayBeBooting`, in tests/storage/store/services_test.cpp; and `AgentMachine.SoDoesOneWhoseMarginGrowsSlowly`, in tests/servo/rounds/agent_machine_test.cpp.
 A live boot shows the bug only by chance.

@@ -9,7 +9,7 @@
 **Fix.** The daemon counts the guests that have booked a round in the last 3 s. Silent ones can bring the count only up to 488, the places in one tick. The tester's load then needed 1.5 s.
 Not counting them at all lost: a paused guest is silent too, and a host of them would then return with no restraint until the daemon's next look. Leaving out just those that stopped cleanly would miss killed containers and unused regions.
 
-**Test.** The tests of `Crowd`, in tests/host/crowd_test.cpp.
+**Test.** The tests of `Crowd`, in tests/daemon/crowd_test.cpp.
 
 **Cost.** More than 488 guests that boot or resume together are taken for 488 until they have booked.
 

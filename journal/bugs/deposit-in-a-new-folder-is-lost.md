@@ -16,4 +16,4 @@ A deposit that could not be opened or read was skipped in silence, so `show` cou
 
 Both use one flush. Only a missing deposit is skipped, and any other failure makes the disk `failing`.
 
-The tests are in tests/store/deposit_power.cpp, and `ADepositThatCannotBeOpenedIsNotTakenForNone` in tests/store/local_store_test.cpp.
+The tests are in tests/storage/store/deposit_power.cpp, and `ADepositThatCannotBeOpenedIsNotTakenForNone` in tests/storage/store/local_store_test.cpp.

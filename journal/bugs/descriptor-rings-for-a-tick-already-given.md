@@ -31,5 +31,5 @@ The timer could part from the schedule in one more way, which we found by readin
 **What is left.** A loop whose tick another thread takes first waits for the next one, as any waiter does.
 The timer was at first set by a span, so a thread that lost its CPU just before that call made it ring late. It now gets an absolute time, as `RingsInTimeThoughTheThreadLostItsCpuAsItSetTheTimer` shows.
 
-**Tests.** `CycleInALoop.DoesNotRingForATickThatCameDueWithinTheLastWait`, `CountsTheTimeThatSettingTheTimerAgainTakes` and `RingsForTheFirstTickOfAScheduleThatABackupStartedAgain`, in tests/clock/cycle_test.cpp.
+**Tests.** `CycleInALoop.DoesNotRingForATickThatCameDueWithinTheLastWait`, `CountsTheTimeThatSettingTheTimerAgainTakes` and `RingsForTheFirstTickOfAScheduleThatABackupStartedAgain`, in tests/clock/page/cycle_test.cpp.
 The first two move the counter from within `timerfd_settime`. All three failed before the fix.

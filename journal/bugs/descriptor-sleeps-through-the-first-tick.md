@@ -11,4 +11,4 @@ A second tester found two more cases. A tick between the recovery and the next r
 
 **Cost.** An event loop on a slow cycle gets more UNTRUSTED results. A first tick within 100 ms of the recovery comes late.
 
-**Test.** `CycleAtBoot.RingsForTheFirstTickAfterTheClockIsSet`, in tests/clock/cycle_test.cpp.
+**Test.** `CycleAtBoot.RingsForTheFirstTickAfterTheClockIsSet`, in tests/clock/page/cycle_test.cpp.

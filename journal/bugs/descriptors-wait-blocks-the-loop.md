@@ -8,4 +8,4 @@
 
 **Fix.** Where the counter says no, the timer is asked. A wait that a signal ends also makes it ring again, for loops that wait for edges.
 
-**Test.** `CycleInALoop.HoldsUpNoLoopWhoseTimerIsFasterThanTheCounter`, in tests/clock/cycle_test.cpp. `GivesANewEdgeAfterASignal` is beside it.
+**Test.** `CycleInALoop.HoldsUpNoLoopWhoseTimerIsFasterThanTheCounter`, in tests/clock/page/cycle_test.cpp. `GivesANewEdgeAfterASignal` is beside it.

@@ -8,4 +8,4 @@
 
 **Fix.** The daemon measures it at its start and tells the guests. Over 2 µs, which alone rules out SYNCED, the link `reference` is broken.
 
-**Test.** `test_the_doctor_blames_a_device_that_is_too_slow_to_read` in tests/utc/test_steered_references.py.
+**Test.** `test_the_doctor_blames_a_device_that_is_too_slow_to_read` in tests/daemon/utc/test_steered_references.py.

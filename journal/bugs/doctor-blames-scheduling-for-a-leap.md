@@ -11,4 +11,4 @@ It took a round with no exchange during the leap: with one, the advice was right
 
 A single handle may also stand ahead of a sound clock. No tool can see that, since readers write nothing. In a guest, the doctor's line on applications now says what to do about it.
 
-**Test.** `test_a_leap_that_is_marked_late_is_not_blamed_on_scheduling`, in tests/cli/test_doctor.py.
+**Test.** `test_a_leap_that_is_marked_late_is_not_blamed_on_scheduling`, in tests/tools/cli/test_doctor.py.

@@ -15,4 +15,4 @@
 | Look for the region among the daemon's mappings | A daemon that hung before the region was made lacks it too, so the blame would be wrong the other way |
 | A sign of life in `daemon.lock`, always | It would come from the main thread, and so would excuse responders that hang. And every host would pay for it four times a second |
 
-**Test.** `test_the_doctor_names_the_only_region_if_it_is_closed_to_the_daemon`, in tests/cli/test_operator_bugs.py.
+**Test.** `test_the_doctor_names_the_only_region_if_it_is_closed_to_the_daemon`, in tests/tools/cli/test_operator_bugs.py.

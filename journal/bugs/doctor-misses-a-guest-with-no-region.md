@@ -13,4 +13,4 @@ A daemon that starts later cannot hear such a guest, and keeping the name would 
 
 **Where else.** The metrics and the log already had these guests.
 
-**Test.** `test_a_guest_that_runs_on_without_its_region_is_broken`, in tests/cli/test_doctor_hidden.py.
+**Test.** `test_a_guest_that_runs_on_without_its_region_is_broken`, in tests/tools/cli/test_doctor_hidden.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The doctor warns on both sides, and says to restart the applications. It says "may", since the agent cannot always learn that the last one has gone, as on an overlay.
 
-**Test.** `test_a_program_that_stays_on_a_lost_page_gets_a_warning`, in tests/cli/test_doctor_hidden.py.
+**Test.** `test_a_program_that_stays_on_a_lost_page_gets_a_warning`, in tests/tools/cli/test_doctor_hidden.py.

@@ -30,4 +30,4 @@ The same mistake had a second form. A guest that left and came back while the di
 **Cost.** A daemon reads up to 256 more logs at its start, on a thread that nothing waits for.
 A VM that libvirt did not launch, and that runs on without its region, is [logged as missing](deleted-region-passes-for-a-shutdown.md) from the daemon's next start. Its `region_deleted` stays in the log.
 
-**Tests.** The last three in tests/cli/test_gaps_in_the_record.py. `IncidentWatchTest.ADropoutEndsWhenItsGuestLeaves` and the three after it check the returns.
+**Tests.** The last three in tests/tools/cli/test_gaps_in_the_record.py. `IncidentWatchTest.ADropoutEndsWhenItsGuestLeaves` and the three after it check the returns.

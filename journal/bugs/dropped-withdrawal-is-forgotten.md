@@ -13,4 +13,4 @@
 
 **Fix.** Release 0.4.0 repeats the notice of a withdrawal, which was a guess. The test now confirms it: without that, the first row shows. The second row was still open. The agent now judges what the page's model rests on by that model itself.
 
-**Test.** `Promise.AWithdrawalIsCountedAndTakesEffectWhicheverPublicationsAreDropped`, in tests/sync/policy_test.cpp.
+**Test.** `Promise.AWithdrawalIsCountedAndTakesEffectWhicheverPublicationsAreDropped`, in tests/servo/sync/policy_test.cpp.

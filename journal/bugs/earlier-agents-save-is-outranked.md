@@ -1,5 +1,7 @@
 # A save by 0.4.0's agent is outranked by an older record that it could not see
 
+**Closed in 0.8.0,** which [runs beside no program of 0.4.0](../upgrades-from-0.7.0.md). The test that is named below is gone. What 0.4.0 stored still opens.
+
 Found by a tester of the operator's tools, and repeated by the fixer of the store on the real programs.
 
 ## How it showed
@@ -38,4 +40,4 @@ These were weighed on paper, and not built:
 ## How it ended
 
 It was not fixed. 0.6.0 offers no way back to 0.4.0, so the first history is no longer one of its own. The others need only programs of 0.4.0, and an upgrade cures them.
-Its test, `History.ASaveOfAnEarlierReleaseOutlastsAFailedOneOfThis`, is in tests/store/histories_test.cpp, and is expected to fail.
+Its test, `History.ASaveOfAnEarlierReleaseOutlastsAFailedOneOfThis`, is in tests/storage/store/histories_test.cpp, and is expected to fail.

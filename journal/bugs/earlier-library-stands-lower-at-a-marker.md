@@ -7,7 +7,7 @@
 **How it shows.** With a steep envelope and no daemon, the bound grew to 136 ms, and the clock drifted 99 ms ahead. The agent ran. At `cotime mark`, an application with 0.4.0's library read 56 to 61 ms below one with this library, in one epoch, for 8 to 13 ms.
 That happened in 2 runs of 2. It did not with one library, with no drift, or in the one run that paused the guest first.
 
-**Cause.** `held_at` in src/clock/terms.cpp stood 100 ms past the agent's last round once the bound was over 100 ms. The older library stands at the date plus the bound. They differed whenever the drift was within 100 ms of the bound.
+**Cause.** `held_at` in src/clock/page/terms.cpp stood 100 ms past the agent's last round once the bound was over 100 ms. The older library stands at the date plus the bound. They differed whenever the drift was within 100 ms of the bound.
 
 **Fixed** for a bound of up to 600 ms. That rule now holds only where the tie allows less than the bound, so below that both libraries go by the tie alone. Under an agent of release 0.4.0, whose tie follows any bound, they do so too.
 On the programs, with the same drift and the agent killed just before the marker, the two libraries read the same in 2 runs of 2. They were 43 ms apart before.
@@ -32,6 +32,6 @@ The older library stands at the tie's counter, plus the time from the tie to the
 | Slide the tie to 100 ms past each round, where the older library would stand too | Tried, after entries had come to [name their last date](step-back-and-two-markers-lose-order.md). 117 of 2,000 drawn histories with long drifts then lost order with this library alone, where none does now. The tie's time is false, and the agent builds each tie on the last. An entry has no word left for a second, true tie |
 | Keep the true tie in the agent's part of the page | Not built. The clock after a lost page goes by the tie in `PATH.last`, and 0.4.0's agent would take over the false one |
 
-**Test.** `Drift.LeavesTheClockAtAMarkerWhereAnEarlierLibraryStands` and `Drift.OfHalfASecondKeepsOrderAtAMarkerThoughTheAgentRanOnlyOnceAtItsEnd`, in tests/clock/alarms_test.cpp. `Drift.OfAnySizeLeavesTheClockAtAMarkerWhereAnEarlierLibraryStands` is expected to fail.
+**Test.** `Drift.LeavesTheClockAtAMarkerWhereAnEarlierLibraryStands` and `Drift.OfHalfASecondKeepsOrderAtAMarkerThoughTheAgentRanOnlyOnceAtItsEnd`, in tests/clock/page/alarms_test.cpp. `Drift.OfAnySizeLeavesTheClockAtAMarkerWhereAnEarlierLibraryStands` is expected to fail.
 
 **Closed by the ceiling.** No earlier library can read this release's page: see [the upgrade](../ceiling-upgrade.md). What is said above describes the page before it, and the tests that remain no longer have a mark.

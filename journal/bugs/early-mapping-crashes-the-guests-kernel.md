@@ -19,4 +19,4 @@ The agent tries the device every 50 ms during a boot, so it can land there if th
 **Not shown.** We could not make it happen again. A program that spun on `open` beside 100 binds and 210 loads of the module, on one vCPU and on two, never hit the gap, with the wait or without.
 So the cause and the fix rest on the trace and the kernel's source, in which we found no other way to that null pointer during a boot.
 
-**Test.** `ADaxDeviceIsOpenedAfreshOnceItsLockHasBeenTaken`, in tests/guest/devices_test.cpp, checks the order of the three steps.
+**Test.** `ADaxDeviceIsOpenedAfreshOnceItsLockHasBeenTaken`, in tests/agent/devices_test.cpp, checks the order of the three steps.

@@ -10,4 +10,4 @@
 
 The same happened where the host's disk could not be read at first: after one draft, no record was handed over at all. Now any is that is not the agent's own draft, and a save that is outranked measures again. It costs a save one round at most.
 
-**Test.** `Services.NoSaveIsDraftedFromARoundBeforeTheStoredValuesCame` and `Services.ARecordThatTurnsUpAfterAFailedSaveIsStillTakenIn`, in tests/store.
+**Test.** `Services.NoSaveIsDraftedFromARoundBeforeTheStoredValuesCame` and `Services.ARecordThatTurnsUpAfterAFailedSaveIsStillTakenIn`, in tests/storage/store.

@@ -8,4 +8,4 @@
 
 **Fix.** A short one is lengthened in place, so that a lock on it stays.
 
-**Tests.** `test_an_emptied_lock_stops_neither_program`, in tests/host/test_marking.py.
+**Tests.** `test_an_emptied_lock_stops_neither_program`, in tests/daemon/test_marking.py.

@@ -10,4 +10,4 @@
 
 **Where else.** A slew can end with no trouble on one timescale too, as in a long outage. So the wider limit also ends whenever the rate is measured to be the usual one.
 
-**Tests.** `test_a_slew_is_forgotten_with_its_timescale`, in tests/utc/test_slews.py, and `SteeredRate.EvenIfNoTroubleMarksItsEnd`.
+**Tests.** `test_a_slew_is_forgotten_with_its_timescale`, in tests/daemon/utc/test_slews.py, and `SteeredRate.EvenIfNoTroubleMarksItsEnd`.

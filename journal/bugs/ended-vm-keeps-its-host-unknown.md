@@ -6,7 +6,11 @@
 
 **What was closed.** Root's `status` and `doctor` already searched for the holders of a lost region. They now strike it off the record if nobody has it, and the daemon's doubt ends within 5 s.
 
-**Open** until root runs one of them. The daemon cannot read other users' processes. Asking for a lease through the region's second name, beside the folder, was built and run.
+The libvirt hook now makes the same search as a VM ends, if the record lists a lost region. So the doubt ends by itself for every VM that libvirt launched.
+
+**A limit** for any other VM, until root runs one of those commands. The daemon cannot read other users' processes. Asking for a lease through the region's second name, beside the folder, was built and run.
 It failed, since root provisions a VM's region and so owns it, and the kernel gives a lease only to a file's owner. The packaged daemon has no capabilities.
 
-**Test.** `test_the_doubt_ends_with_the_vm_once_root_asks_for_the_status`. The case in which nobody asks is expected to fail.
+No code of cotime's runs as root when such a VM ends. To the daemon, a file with no name that another user's process maps and one that nobody maps are the same, and the first forbids good.
+
+**Tests.** Those that begin `test_the_doubt_ends_with`, in tests/daemon/test_guests_without_regions.py. The one for any other VM is expected to fail, and asserts that root's `status` ends the doubt.

@@ -12,4 +12,4 @@ By the code, a ledger also misses whatever happens while the agent is 0.4.0's ag
 **Fix.** An agent that inherits a disrupted clock with no list, or with one that 0.4.0 has not kept up, starts 1,024 settings higher on any other timescale. A clock that was never disrupted cannot have moved, and keeps the bare ids.
 The cost is that such a guest's epoch on a new host differs from its neighbours' until it reboots.
 
-**Test.** `Epochs.NoIdIsRepeatedAfterAnUpgrade` and `EpochLedger.GivesNoIdThatAnAgentWithoutALedgerMayHaveUsed`, in tests/sync/epochs_test.cpp.
+**Test.** `Epochs.NoIdIsRepeatedAfterAnUpgrade` and `EpochLedger.GivesNoIdThatAnAgentWithoutALedgerMayHaveUsed`, in tests/servo/sync/epochs_test.cpp.

@@ -8,4 +8,4 @@
 
 **Fix.** The agent keeps the last id of each of 64 timescales in the page, and counts on from it. When one falls off that list, later timescales start above its count. A timescale that is new to the guest keeps its bare id, so that it matches its neighbours.
 
-**Test.** `Epochs.AGuestThatReturnsToATimescaleNeverRepeatsAnId`, in tests/sync/epochs_test.cpp.
+**Test.** `Epochs.AGuestThatReturnsToATimescaleNeverRepeatsAnId`, in tests/servo/sync/epochs_test.cpp.

@@ -11,4 +11,4 @@ The counter alone cannot tell a busy loop from a slow wake-up.
 
 **Cost.** Two more system calls for each tick, both before the spin.
 
-**Test.** `Cycle.SleepsForALoopThatWasTooBusyToSleepBeforeTheRing`, in tests/clock/cycle_test.cpp.
+**Test.** `Cycle.SleepsForALoopThatWasTooBusyToSleepBeforeTheRing`, in tests/clock/page/cycle_test.cpp.

@@ -13,4 +13,4 @@ A period that the log had been rotated past gave the same answer. Without a peri
 
 **Option that lost.** Exit code 3 for such a period. A guest that has been on another host has a gap too, and nothing is wrong then.
 
-**Test.** `test_a_period_whose_lines_are_missing_is_not_called_quiet`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_a_period_whose_lines_are_missing_is_not_called_quiet`, in tests/tools/cli/test_gaps_in_the_record.py.

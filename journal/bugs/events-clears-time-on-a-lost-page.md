@@ -9,4 +9,4 @@
 **Fix.** It starts from the parts that `audit` does not call good, and takes away those of which a listed line tells.
 A line tells of the unconfirmed time just before its dropout, or most markers would give exit code 3. It does not tell of an old page, which can last for days.
 
-**Tests.** tests/events/verdict_test.cpp. A test in record_test.cpp had asserted the all-clear for unconfirmed time, and now asserts the opposite.
+**Tests.** tests/storage/events/verdict_test.cpp. A test in record_test.cpp had asserted the all-clear for unconfirmed time, and now asserts the opposite.

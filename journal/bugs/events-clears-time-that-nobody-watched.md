@@ -39,4 +39,4 @@ A day, minute or second that has begun now ends at the present too. One that has
 
 A question about all 128 up to the present took 1.4 to 1.5 s, for which it waits on the record. A slower pace on the host would trade that for CPU, and is untried.
 
-**Tests.** tests/cli/test_unwatched.py, and tests/events/record_test.cpp. The record has [since been redesigned](../audit.md), and now spans restarts.
+**Tests.** tests/tools/cli/test_unwatched.py, and tests/storage/events/record_test.cpp. The record has [since been redesigned](../audit.md), and now spans restarts.

@@ -13,4 +13,4 @@
 | Exit 3 only if the folder has subfolders, which an agent never makes | Landed, and taken out by the tester of the fix. An empty mount point, or any other wrong folder of plain files, still gave `[]` and exit code 0 |
 | Exit 3 unless the folder holds only files that an agent writes | Written, and taken out. Two tests failed as soon as the agent wrote one more kind of file |
 
-**Test.** `test_events_refuses_a_folder_that_is_no_state_folder`, in tests/cli/test_operator_bugs.py.
+**Test.** `test_events_refuses_a_folder_that_is_no_state_folder`, in tests/tools/cli/test_operator_bugs.py.

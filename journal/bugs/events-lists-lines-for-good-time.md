@@ -1,6 +1,6 @@
 # `events` listed lines for time that was proved good
 
-**Found by** a second reader, who noted that tests/events/test_all_clear.py passed over some lines, and by that test once it was strict.
+**Found by** a second reader, who noted that tests/storage/events/test_all_clear.py passed over some lines, and by that test once it was strict.
 
 | a line | was listed | now |
 |---|---|---|

@@ -8,10 +8,10 @@ A dropout was logged, and listed with the daemon dead. The folder of regions was
 
 ## Cause
 
-The link `events` goes with the folder. `show_hosts_log` falls back on the default state folder only without `--regions`, and `logged_guests` takes a missing folder as an empty one (src/cli/events_command.cpp, src/monitor/incident.cpp).
+The link `events` goes with the folder. `show_hosts_log` falls back on the default state folder only without `--regions`, and `logged_guests` takes a missing folder as an empty one (src/tools/cli/events_command.cpp, src/monitor/incident.cpp).
 
 ## Fix
 
 With no folder of logs, the command lists what the regions hold, says that dropouts may be missing, and exits 3.
 
-The test is in tests/cli/test_operator_bugs.py.
+The test is in tests/tools/cli/test_operator_bugs.py.

@@ -8,4 +8,4 @@
 
 **Fix.** As an end, every time takes in all of its last unit. `--at` with a date reaches to the end of that day.
 
-**Tests.** `Period.AnEndTakesInAllOfItsDayOrMinuteOrSecond`, and `test_a_date_stands_for_its_whole_day` in tests/cli/test_operator_bugs.py.
+**Tests.** `Period.AnEndTakesInAllOfItsDayOrMinuteOrSecond`, and `test_a_date_stands_for_its_whole_day` in tests/tools/cli/test_operator_bugs.py.

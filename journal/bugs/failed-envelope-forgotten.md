@@ -8,4 +8,4 @@
 
 **Fix.** The widened values have a record of their own, beside the evidence. The evidence keeps its layout, so an upgrade costs no dropout.
 
-**Test.** `Assumptions.AWiderSettingDoesNotEraseTheRecordOfAFailedEnvelope`, in tests/sync/assumptions_test.cpp.
+**Test.** `Assumptions.AWiderSettingDoesNotEraseTheRecordOfAFailedEnvelope`, in tests/servo/sync/assumptions_test.cpp.

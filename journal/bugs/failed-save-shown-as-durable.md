@@ -8,10 +8,10 @@ Version 2 was acknowledged. With the daemon dead, a save failed, and `show` righ
 
 ## Cause
 
-`Reconciler::reconcile` calls `prefer` for a newer record on the guest's own disk, and that sets `durable_` as well as `newest_` (src/store/reconciler.cpp). The receipt in the region shows that the host lacks the record.
+`Reconciler::reconcile` calls `prefer` for a newer record on the guest's own disk, and that sets `durable_` as well as `newest_` (src/storage/store/reconciler.cpp). The receipt in the region shows that the host lacks the record.
 
 ## Fix
 
 A starting agent reads the offer that its predecessor left in the region. That tells a draft from a durable record, and a draft is shown only once both copies have it. With a new region there is no such offer, but then `show` waits for the daemon, which takes the draft.
 
-The test is in tests/store/test_state_folders.py.
+The test is in tests/storage/store/test_state_folders.py.

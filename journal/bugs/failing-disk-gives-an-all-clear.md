@@ -9,4 +9,4 @@
 **Fix.** The [roll](../no-news.md#the-roll). A missing region no longer counts as a date for the guest's leaving.
 A mere note that the daemon was writing would not do: on a full disk, a slot that is rewritten in place still succeeds.
 
-**Tests.** `visit_on_a_full_disk` and `visit_on_a_failing_disk`, in tests/events/test_all_clear.py.
+**Tests.** `visit_on_a_full_disk` and `visit_on_a_failing_disk`, in tests/storage/events/test_all_clear.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The measured frequency is kept in the page. A rate that was never measured does not carry the tie, so that readers allow 1%.
 
-**Test.** `Leads.KeepOrderOnAFastCounterThroughARestartOfTheAgent` and `Leads.KeepOrderOnAFastCounterThatWasNeverMeasured`, in tests/sync/leads_test.cpp.
+**Test.** `Leads.KeepOrderOnAFastCounterThroughARestartOfTheAgent` and `Leads.KeepOrderOnAFastCounterThatWasNeverMeasured`, in tests/servo/sync/leads_test.cpp.

@@ -8,4 +8,4 @@
 
 **Fix.** The old mapping is read once more whenever the guest has another region, as it is [at a stop](fault-before-a-stop-vanishes.md).
 
-**Test.** `test_a_dropout_just_before_a_new_launch_is_logged`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_a_dropout_just_before_a_new_launch_is_logged`, in tests/tools/cli/test_gaps_in_the_record.py.

@@ -28,4 +28,15 @@ The clock was set back by 6 to 7 s, three times for each cure. The VM shared its
 So two of them shorten it, though neither kept within 3 s here. Neither was adopted. Each needs a new program that runs as root in every fed guest, where the agent has no capability.
 The first would restart another package's service, under a name that differs between systems. The second makes cotime set the system clock, by way of chronyd, and would do so beside any configuration.
 
-**Test.** `test_a_system_clock_that_is_set_back_is_right_again_within_3_s`, in tests/utc/test_chrony_in_vm.py, is expected to fail. Its control is a step of 20 s.
+**A timer,** with systemd's `OnClockChange=`, needs no watcher. experiments/set_back/test_timer.py set the clock back by 6 to 7 s three times, and paused the VM three times.
+
+| the timer restarts chronyd | over 1 µs off after a set-back, s | restarts for each | for each pause |
+|---|---|---|---|
+| always | 0.66, 0.71, 0.87 | 2 | 1 |
+| if the agent finds the clock 1 ms behind | 1.63, 0.86, 0.71 | 1 | 0 |
+
+chronyd's own steps fire the timer too, so the second was kept. It ships beside chrony.conf, as cotime-set-back.timer, and the guide says when to enable it.
+
+**A limit** without that timer. Only a restart or a step from outside ends chronyd's wait, and a package should do neither to another's service unasked. The timer also misses a second step that comes while it is checking the first.
+
+**Test.** `test_a_system_clock_that_is_set_back_is_right_again_within_3_s`, in tests/daemon/utc/test_chrony_in_vm.py, is expected to fail. Its control is a step of 20 s. It also requires that the timer cures it, and leaves chronyd alone after a step forwards.

@@ -2,11 +2,11 @@
 
 **Found by** the tester of the clients.
 
-**How it shows.** It is 1 s off for about 7 s after midnight, and is then stepped, in two cases. If chronyd has stepped it on that day, as after any pause, it misses the leap. If the host knows of no leap but the guest's time zone files do, it leaps alone. cotime's own UTC is right in both.
+**How it shows.** It is 1 s off for about 7 s after midnight, and is then stepped, in two cases. If chronyd had stepped it on that day, as after any pause, it missed the leap. That is fixed, but for the limits below. If the host knows of no leap but the guest's time zone files do, it leaps alone. cotime's own UTC is right in both.
 
 **Cause.** A step makes Linux forget the leap until the flag is lowered and raised again, and chronyd writes the flag only when its own view changes. And `leapsectz`, which is there for the TAI offset, overrules a sample that announces no leap.
 
-**Why it is open.** These were weighed against chrony 4.3's `update_leap_status`, and not built:
+**Options.** These were first weighed against chrony 4.3's `update_leap_status`, and not built:
 
 | option | verdict |
 |---|---|
@@ -33,4 +33,18 @@ withhold-a-doubted-leap.patch announces none while the daemon doubts it. These a
 
 So it changes nothing for a guest whose files are up to date, and otherwise trades one wrong second for a shorter one. The kernel does not tell whether its leap is still armed. It was not adopted.
 
-**Tests.** Both of tests/utc/test_leap_in_vm.py, and `test_but_not_one_that_a_step_has_made_the_host_forget` in tests/guest/test_chrony.py. All are expected to fail.
+**The opposite leap, built after all.** opposite.patch keeps `leapsectz`, and announces the opposite leap for 1.5 s after an offset of over 2 µs, except in the day's last 8 s. In one run in a VM, a guest that was stepped 12 s before midnight then leapt, and had its TAI offset.
+But a chronyd that is set to slew would have been told the wrong leap for as long as it was off.
+
+**Fix.** The feed now does this only for a real step, which it sees in the difference of the kernel's two coarse clocks. That needs no system call.
+The patch had a second fault, which its test hid by stepping the host. A host that is stepped forgets its own leap, so the guest would then have leapt alone. The feed now leaves alone a leap that the daemon doubts.
+
+The old objection was an agent that dies in those 1.5 s. The wrong flag then stands only until any agent feeds chronyd again, and that arms the right leap. If none does before midnight, the clock is 2 s off.
+But the step had already cost that clock its leap, so it would have been 1 s off with nothing to correct it. We accept that, since every other pause on that day now costs nothing.
+
+A first version took the last 8 s from the host's date of the leap, which the tests' stand-in gets wrong. The guest then deleted a second. It now goes by the time of day, as chronyd does.
+
+**A limit** in three cases. chronyd takes no news in the day's last 5 s, and a reversal needs 1.5 s before them. The host's kernel does not tell whether a doubted leap is armed, as after a step or a boot on that day. And `leapsectz` overrules a host that knows of no leap.
+
+**Tests.** In tests/daemon/utc/test_leap_in_vm.py, a guest that is paused 20 s before midnight leaps, and one whose host is stepped does not. The pause at 7 s and the host that knows of no leap are expected to fail.
+So is `test_a_leap_that_a_step_has_made_the_host_forget_is_not_passed_on`, in tests/agent/test_chrony.py.

@@ -8,7 +8,7 @@ With a FIFO at `host.conf.d/a.toml`, the daemon had neither exited, logged nor m
 
 ## Cause
 
-`files_of` takes any entry with the right ending, and `read_text` opens it and waits for a writer (src/config/command_line.cpp, src/config/toml_file.cpp). The sleep hooks read the same files.
+`files_of` takes any entry with the right ending, and `read_text` opens it and waits for a writer (src/common/config/command_line.cpp, src/common/config/toml_file.cpp). The sleep hooks read the same files.
 
 ## Fix
 
@@ -16,4 +16,4 @@ A drop-in that is a pipe, a socket or a device other than /dev/null is refused b
 
 ## Tests
 
-`test_a_fifo_among_the_drop_ins_is_refused_but_not_a_link_to_dev_null`, in tests/config/test_mistakes.py.
+`test_a_fifo_among_the_drop_ins_is_refused_but_not_a_link_to_dev_null`, in tests/common/config/test_mistakes.py.

@@ -14,11 +14,17 @@ Applications had no bound for up to 2 s. Both audits called that time good, and 
 
 The files' times of change looked simpler, but on tmpfs a write fault moves them too. Each member's opening, or an agent that died early, would have passed for a loss.
 
-**Open** where no member of this release has read meanwhile, and the loss was no cut of page or ceiling in memory. The tester of the fixes showed that with an observer.
-Observers could say so in the [trail](member-reads-below-an-observer.md), but then any user could make up a dropout.
+**A region in memory** now has such a block too, so its cut shows though only an observer has read. A region has holes, so its count of blocks says nothing. A starting agent allocates the block again, and takes any growth for a cut.
+Comparing with a stored count lost on paper: any program that maps and reads a hole would have passed for a loss. A region that 0.7.0's agent served gets its block at the first start.
+
+**Open** where only observers have read, and neither agent nor daemon looked before the file was back. It must have been moved, covered, written over in place, or cut on a disk.
+
+**No witness is left for that.** Take two outages. In one, a folder is mounted over the regions, an observer reads, and the mount is removed. In the other nothing happens. An observer writes none of the clock's files, and may have ended. So every file has the same content, blocks and times after both.
+A verdict can then be right in the first only by doubting the second, which is every restart of an agent. The manual says what `good` speaks for instead.
+An observer with a [trail](member-reads-below-an-observer.md) could report there. That is a new mechanism in a finished part, would let any user make up a dropout, and would still miss containers, filtered programs and those that have ended.
 
 **Where else.** The counter file and vmclock are mapped by the same guard, so a member notes their cuts too. An agent that was only stopped looks for both witnesses as it runs.
 
-**Tests.** `PutBack.*`, the last of which is expected to fail.
+**Tests.** `PutBack.*`, of which `AnObserverTellsOfARegionThatWasMovedAside` is expected to fail.
 
-**Cost.** 8 KiB of shared memory for each guest.
+**Cost.** 8 KiB of shared memory for each guest, and 4 more for one that is a process.

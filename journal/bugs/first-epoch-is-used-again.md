@@ -24,4 +24,7 @@ That breaks a promise in plain use, to keep one after four losses at once.
 
 The search is paced so that a crowd of agents takes one core, and the first reading must wait for it. So plain use would miss the 3 s. A search with no pauses might not, but the last case would stay.
 
-**Test.** `Order.SoDoesOneThatOutlivesEveryTraceOfItsPage` asserts the closed part, and expects the rest to fail. `Order.TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain` has the copy.
+**Nothing is left to try.** If `daemon.lock` is lost too, or the guest is a VM, every file is as at a boot, which must use the timescale's id. Otherwise the only witness is a search, and it cannot tell a holder of this guest's destroyed page from a holder of a neighbour's.
+It would also be a new mechanism for lost files, on the way to each relaunch's first reading.
+
+**Test.** `Order.AHandleThatOutlivesEveryTraceOfItsPageKeepsItsOrder` asserts the closed part, and expects the rest to fail. `Order.TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain` has the copy.

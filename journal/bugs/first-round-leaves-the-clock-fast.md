@@ -14,4 +14,6 @@ A death in the next few rounds can still leave it up to 100 ppm off, which a mar
 | the measured frequency, right at the edge | It overshot by 2.2 µs when the counter's rate had changed by 26 ppm in a marked pause, and a gap followed |
 | the same, short of the edge by all that the proof allows in 50 ms | It arrived later but settled as early, and overshot by 381 ns on a path that is late in one direction |
 
-**Test.** `Holdover.AfterTheFirstRoundOfARecoveryKeepsToTheKnownFrequency`, in tests/sync/recovery_test.cpp. `test_a_change_of_rate_in_a_pause_causes_no_overshoot`, in tests/sim/virtual/test_fleet.py, has the first of those.
+**Test.** `Holdover.AfterTheFirstRoundOfARecoveryKeepsToTheKnownFrequency`, in tests/servo/sync/recovery_test.cpp. `test_a_change_of_rate_in_a_pause_causes_no_overshoot`, in tests/sim/virtual/test_fleet.py, has the first of those.
+
+**Superseded.** The leeway was [used up by a long gap](new-crystal-outruns-the-leeway.md). The clock now runs at the edge of the declared envelope, and the first test is `Holdover.AfterTheFirstRoundOfARecoveryStraysOnlyToTheEdgeOfTheEnvelope`.

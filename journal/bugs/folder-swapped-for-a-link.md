@@ -10,4 +10,4 @@
 
 What was left after that is in root-trusted-lesser-users.md.
 
-**Tests.** `test_root_makes_nothing_behind_a_link_that_takes_the_folders_place`, in tests/host/test_lesser_users.py.
+**Tests.** `test_root_makes_nothing_behind_a_link_that_takes_the_folders_place`, in tests/daemon/test_lesser_users.py.

@@ -8,4 +8,4 @@
 
 **Fix.** A read opens a socket only where [the filters are known to allow it](../../docs/internals/clock-page.md#following). It scans `/proc` in pieces of 256 bytes, and hands the kernel the paths in place.
 
-**Tests.** The first three of tests/clock/sandbox_test.cpp.
+**Tests.** The first three of tests/clock/page/sandbox_test.cpp.

@@ -11,4 +11,4 @@ The same command after that return released it.
 
 **Cost.** After exit code 3, handles are released when the daemon answers, and no longer at once. Otherwise one command could set them back twice: at once, and again with the clock.
 
-**Tests.** `test_a_forced_consent_before_the_first_sync_releases_a_handle`, in tests/clock/test_faults_together.py, with and without a restart, and `KeptConsents.HandlesWaitForTheClockAndAreReleasedOnce`.
+**Tests.** `test_a_forced_consent_before_the_first_sync_releases_a_handle`, in tests/clock/page/test_faults_together.py, with and without a restart, and `KeptConsents.HandlesWaitForTheClockAndAreReleasedOnce`.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts those too.
 
-**Test.** `Assumptions.AJumpThatOnlyAnExchangeShowsCountsAsADisruption`, in tests/sync/assumptions_test.cpp.
+**Test.** `Assumptions.AJumpThatOnlyAnExchangeShowsCountsAsADisruption`, in tests/servo/sync/assumptions_test.cpp.

@@ -14,4 +14,4 @@ By reading: a save by command accepted a second of evidence however wide the pro
 
 Outside SYNCED, a save needs the frequency proved to 10 ppm, plus twice the steering limit. Otherwise it saves the stored values again.
 
-The test is `DelayThatComesAndGoes...` in tests/sync/stored_values_test.cpp. With that condition taken out it fails on either oscillator: a counter that is 50 ppm fast would be stored as 78.5 ppm (seed 353) and as 39.9 ppm (seed 13).
+The test is `DelayThatComesAndGoes...` in tests/servo/sync/stored_values_test.cpp. With that condition taken out it fails on either oscillator: a counter that is 50 ppm fast would be stored as 78.5 ppm (seed 353) and as 39.9 ppm (seed 13).

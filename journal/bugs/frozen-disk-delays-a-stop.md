@@ -89,4 +89,4 @@ Nothing else failed, so the design stays.
 
 ## Tests
 
-`test_the_daemon_is_back_in_time_after_a_hang_or_a_restart_beside_a_frozen_disk` is in tests/packaging/test_unit_bugs.py. tests/store/test_ailing_disks.py has `test_systemd_sees_a_crash_or_a_stop_while_the_disk_is_frozen`, and the tests of the child.
+`test_the_daemon_is_back_in_time_after_a_hang_or_a_restart_beside_a_frozen_disk` is in tests/packaging/test_unit_bugs.py. tests/storage/store/test_ailing_disks.py has `test_systemd_sees_a_crash_or_a_stop_while_the_disk_is_frozen`, and the tests of the child.

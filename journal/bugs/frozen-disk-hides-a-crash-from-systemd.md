@@ -24,4 +24,4 @@ It costs one sleeping process for each program, and one shell command at each st
 
 The herald has since [given way to a child that shares the memory](frozen-disk-delays-a-stop.md#fix).
 
-The tests are in tests/store/test_ailing_disks.py, and with the real units in tests/packaging/test_unit_bugs.py.
+The tests are in tests/storage/store/test_ailing_disks.py, and with the real units in tests/packaging/test_unit_bugs.py.

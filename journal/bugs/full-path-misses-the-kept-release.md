@@ -1,5 +1,7 @@
 # A program that names the library's full path misses the kept release
 
+**Closed in 0.8.0,** which keeps no earlier release in service, and [refuses to install](../upgrades-from-0.7.0.md) in an unfinished upgrade. The code and the tests that are named below are gone.
+
 **Found by** the work on [sandboxes](sandbox-misses-the-kept-release.md).
 
 **How it shows.** While 0.5.0 is kept, `cotime_open` fails in a program that loads `/usr/lib/x86_64-linux-gnu/libcotime.so.0` by that name. Its message says to finish the upgrade.

@@ -8,4 +8,4 @@
 
 **Fix.** A whole pmem device is allocated when it is made, and a failure counts as a region that cannot be made. That costs 32 MiB of the host's memory for each pmem guest, or 768 MiB for 24. A smaller device would change the size by which every release knows it. We tried the same for ivshmem devices, and took it back: a host with 1 MiB of room could no longer make a ring, and nothing in a guest touches their unreserved pages unless root maps them on purpose.
 
-**Tests.** `Hook.EveryPageOfAPmemDeviceIsReserved`, in tests/vm/hook_test.cpp.
+**Tests.** `Hook.EveryPageOfAPmemDeviceIsReserved`, in tests/hypervisor/hook_test.cpp.

@@ -14,4 +14,4 @@ The daemon now also tells how far its latest quarter of a second surely differs 
 
 **Cost.** On a steered reference, a real change that is as small as the steering's is saved up to two minutes later. A first save, or one by an agent that started after the change, can still hold part of it until the next.
 
-**Tests.** `test_nor_is_one_within_the_limit_saved_while_the_guests_estimate_lags_or_leads`, in tests/utc/test_slews.py, `SteeredRate` in reference_rate_test.cpp, and `HostSteering` in tests/store/services_test.cpp.
+**Tests.** `test_nor_is_one_within_the_limit_saved_while_the_guests_estimate_lags_or_leads`, in tests/daemon/utc/test_slews.py, `SteeredRate` in reference_rate_test.cpp, and `HostSteering` in tests/storage/store/services_test.cpp.

@@ -8,4 +8,4 @@
 
 **Fix.** Only the clocks that a daemon can serve are read. Any other leaves the marker undated, and `mark` exits 1.
 
-**Tests.** `test_a_guest_does_not_choose_which_clock_is_read`, in tests/host/test_marking.py.
+**Tests.** `test_a_guest_does_not_choose_which_clock_is_read`, in tests/daemon/test_marking.py.

@@ -1,6 +1,6 @@
 # A guest made its host unknown for time in which it was not there
 
-**Found by** seed 6 of tests/events/test_all_clear.py, in about half of its runs, and by the tester of the operator's tools.
+**Found by** seed 6 of tests/storage/events/test_all_clear.py, in about half of its runs, and by the tester of the operator's tools.
 
 **How it showed.** Only 31% of the host's calm time was good. A guest had left in an outage, and the next daemon found it gone just while the system clock was a day behind.
 A guest that came back also made all of its absence unknown, if it had left under 0.6.0 or in an outage, or had never had an agent.
@@ -11,4 +11,4 @@ A guest that came back also made all of its absence unknown, if it had left unde
 A daemon that sees a guest come also records its absence since its own start, even if another daemon missed its leaving.
 Believing every logged stop of a guest that is back was built and undone. A tester showed that 0.6.0 logs one for a guest that runs on with no agent.
 
-**Tests.** In tests/events/host_history_test.cpp, those from `ALineOfAClockThatWasSetBackDoesNotPutItsGuestOnTheHostEarlier` on, and `test_a_guest_that_left_in_an_outage_changes_nothing_by_coming_back`.
+**Tests.** In tests/storage/events/host_history_test.cpp, those from `ALineOfAClockThatWasSetBackDoesNotPutItsGuestOnTheHostEarlier` on, and `test_a_guest_that_left_in_an_outage_changes_nothing_by_coming_back`.

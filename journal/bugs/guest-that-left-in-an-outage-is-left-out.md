@@ -8,4 +8,4 @@
 
 **Fix.** The stay reaches to the moment at which that line was logged. The same holds for a stop that a blank region shows. The [roll](../no-news.md#the-roll) covers a guest that also came during the outage.
 
-**Tests.** `HostHistoryTest.AGuestThatLeftUnseenIsAskedAboutUntilItWasFoundGone`, and two faults of tests/events/test_all_clear.py.
+**Tests.** `HostHistoryTest.AGuestThatLeftUnseenIsAskedAboutUntilItWasFoundGone`, and two faults of tests/storage/events/test_all_clear.py.

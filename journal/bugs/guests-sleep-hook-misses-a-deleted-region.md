@@ -8,4 +8,4 @@
 
 **Fix.** It goes the way of `cotime mark` and the host's hook, which find earlier files through the processes that map them. That needs root, as systemd's hooks are. Another user's fails and says so.
 
-**Test.** `test_the_guests_sleep_hook_reaches_a_region_that_only_readers_still_have`, in tests/config/test_mistakes.py.
+**Test.** `test_the_guests_sleep_hook_reaches_a_region_that_only_readers_still_have`, in tests/common/config/test_mistakes.py.

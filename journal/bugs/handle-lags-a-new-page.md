@@ -18,4 +18,4 @@ Under a silent agent, SYNCED reads too take the careful path every 20 ms, with f
 
 **Wrong guess.** The first suspect was [a handle that is stranded by two losses](stranded-handle-stands.md). The first replay did not show the bug, since there the agent mended the page before it was killed.
 
-**Test.** `AnyLoss.WhileNoAgentRunsIsFollowedAsSoonAsTheNextIsSynced`, in tests/clock/loss_test.cpp.
+**Test.** `AnyLoss.WhileNoAgentRunsIsFollowedAsSoonAsTheNextIsSynced`, in tests/clock/page/loss_test.cpp.

@@ -25,7 +25,7 @@ So does one that was idle through both a handover and a consent before such a lo
 
 **Weighed.** A sealed memfd cannot be cut, but dies with the agent, and 0.4.0's library opens the page by name. A floor in the region is erased by the same cut.
 
-**Tests.** `Order.*` in tests/clock/order_test.cpp, and `Histories.*` in tests/clock/histories_test.cpp. Both checkers now charge any fall of one handle, with planted falls in `Epochs.*` of tests/sim/judge/readings_test.cpp and in tests/audit/test_excuses.py.
+**Tests.** `Order.*` in tests/clock/page/order_test.cpp, and `Histories.*` in tests/clock/page/histories_test.cpp. Both checkers now charge any fall of one handle, with planted falls in `Epochs.*` of tests/sim/judge/readings_test.cpp and in tests/audit/test_excuses.py.
 What is left is in [handles-disagree-after-a-loss.md](handles-disagree-after-a-loss.md).
 
 Over 20,000 fresh histories, half of them with undated and unmarked jumps, no handle read below itself.

@@ -22,4 +22,4 @@ The proof stands for a region that is replaced, which a VM's device never is.
 | Map the region a second time, by `mremap` | A filter may kill for that call too |
 | Reach the region through a pointer in every read | Two more loads for every application. Such a handle takes the careful read instead |
 
-**Tests.** `test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page` and `test_so_does_one_under_its_own_filter`, in tests/clock/test_hampered_readers.py. `Confined.SuchAOneFollowsWhileItsRegionStaysAndSeesEveryMarker`.
+**Tests.** `test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page` and `test_so_does_one_under_its_own_filter`, in tests/clock/page/test_hampered_readers.py. `Confined.SuchAOneFollowsWhileItsRegionStaysAndSeesEveryMarker`.

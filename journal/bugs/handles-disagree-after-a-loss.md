@@ -37,3 +37,6 @@ A handle that cannot open the new files still falls behind, in its private epoch
 **It could also be ahead.** The audit once saw a thread open a new handle and read 65,535 ns below its old one, after a marked pause in which the page's folder was deleted. That is from a quantum's top to its foot.
 A handle on lost files stood at the top of each stair, which it could write in no ceiling, while the new clock was adrift at the foot. It now stands a quantum lower, as the agent keeps the ceilings that it has ended.
 `Order.NorHasItClimbedAboveTheNewClockMeanwhile` failed by the same 65,535 ns without that. The audit's record was not kept, so that this was its cause is an inference.
+
+**The simulator's excuse has a size.** It used to give this bug's name to a fall of any size after such a loss. The lower handle has at worst stood since the round before SYNCED ended, and the higher has at worst followed every leap of the counter. A greater fall is now a plain breach.
+`Epochs.ALossExcusesAFallOnlyByTheTimeOutsideSyncedAndTheCountersLeaps` checks that.

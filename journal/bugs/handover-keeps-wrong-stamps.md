@@ -9,5 +9,5 @@ With the page left alone, all of 48 stamps were unbounded.
 
 **Fix.** `hand_over` retracts the entries before it copies the history. The timing thread logs the stretch at its next check.
 
-**Test.** `test_a_freeze_that_is_found_at_a_handover_takes_the_bound_from_wrong_stamps` in tests/clock/test_faults_together.py.
+**Test.** `test_a_freeze_that_is_found_at_a_handover_takes_the_bound_from_wrong_stamps` in tests/clock/page/test_faults_together.py.
 `Damage.AFreezeThatAHandoverFindsTakesTheBoundFromEarlierStamps` shows it without a race.

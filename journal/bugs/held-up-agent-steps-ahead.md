@@ -17,4 +17,4 @@ The counter had been moved before the look so that a jump just after the look co
 
 **Fix.** The agent steers at the counter's value in the look itself. That is read after the host's time and before the markers, so it is free of both faults. No constant is needed, and nothing is slower.
 
-**Test.** `test_an_agent_that_loses_its_core_before_each_look_recovers_from_behind`, in tests/guest/test_pauses.py. Without the fix, it is 16 ms ahead with stalled exchanges, and never SYNCED with quick ones.
+**Test.** `test_an_agent_that_loses_its_core_before_each_look_recovers_from_behind`, in tests/agent/test_pauses.py. Without the fix, it is 16 ms ahead with stalled exchanges, and never SYNCED with quick ones.

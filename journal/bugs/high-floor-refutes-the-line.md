@@ -8,4 +8,4 @@
 
 **Fix.** It drops the floors alone. A floor that is only a little too high looks like any other failure, so whatever failed while floors were in force gets another trial when one is lowered.
 
-**Test.** `Assumptions.AFloorThatWasTooHighConvictsNothingElseOnceItIsTakenOut`, in tests/sync/assumptions_test.cpp.
+**Test.** `Assumptions.AFloorThatWasTooHighConvictsNothingElseOnceItIsTakenOut`, in tests/servo/sync/assumptions_test.cpp.

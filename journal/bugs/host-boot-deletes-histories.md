@@ -9,4 +9,4 @@
 **Fix.** The limit is on all logs together: as many as a daemon can serve, and 256 more. That is the same worst case on the disk.
 A limit by age would lose everything on a host that was off for long, or whose clock is wrong at boot.
 
-**Tests.** The first in tests/events/test_kept_logs.py.
+**Tests.** The first in tests/storage/events/test_kept_logs.py.

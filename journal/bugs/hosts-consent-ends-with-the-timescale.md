@@ -14,4 +14,4 @@ An agent that was down takes a word of an earlier timescale too, if the command 
 
 The daemon could have carried the word over instead. But an agent of 0.4.0 [leaves a used word there](spent-consent-is-used-again.md) during an outage, and would then use it again on the next timescale. So such an agent still has this bug.
 
-**Tests.** `test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows`, in tests/clock/test_faults_together.py, with the agent up and down, and `KeptConsents.*`.
+**Tests.** `test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows`, in tests/clock/page/test_faults_together.py, with the agent up and down, and `KeptConsents.*`.

@@ -13,4 +13,4 @@ It is a race: in ten later runs it showed for 1 guest of 120. A first try, with 
 
 **Fix.** The agent drops a consent as needless only on a report from a round that began after it first saw that consent.
 
-**Test.** `test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_last`, in tests/clock/test_faults_together.py.
+**Test.** `test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_last`, in tests/clock/page/test_faults_together.py.

@@ -11,4 +11,4 @@ The clock was still 100 s ahead. It stepped back when the daemon returned 2 s la
 
 **Fix.** Each now also waits until the consent has ended. On the host, that came with the `ConsentKeeper`. In the guest, `start_new_epoch` asks the timing thread whether one stands.
 
-**Test.** `test_a_lost_page_does_not_pass_for_the_epoch_that_was_asked_for`, in tests/guest/test_epochs.py.
+**Test.** `test_a_lost_page_does_not_pass_for_the_epoch_that_was_asked_for`, in tests/agent/test_epochs.py.

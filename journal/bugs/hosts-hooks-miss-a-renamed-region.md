@@ -16,4 +16,4 @@ So with no daemon, such a guest kept its bound through a suspend of the host or 
 
 **Fix.** Both find their guests with `vm::SoughtGuests`. They now also call such a guest by its name, not by its VM's UUID.
 
-**Test.** `test_the_hosts_hooks_reach_a_vm_whose_region_has_lost_its_name`, in tests/host/test_lesser_users.py.
+**Test.** `test_the_hosts_hooks_reach_a_vm_whose_region_has_lost_its_name`, in tests/daemon/test_lesser_users.py.

@@ -8,10 +8,10 @@ The agent's state folder was on a frozen ext4 file system, and the guest was mar
 
 ## Cause
 
-The shortfalls `calibration` and `event_log` are noted only when a write returns (`log_change` in src/store/local_store.cpp, `finish_batch` in src/monitor/event_writer.cpp). Nothing watches how long one has been under way.
+The shortfalls `calibration` and `event_log` are noted only when a write returns (`log_change` in src/storage/store/local_store.cpp, `finish_batch` in src/monitor/event_writer.cpp). Nothing watches how long one has been under way.
 
 ## Fix
 
 The main thread of each program notes the shortfall `calibration` or `event_log` once a piece of disk work has taken 5 s, and `show` then calls that copy `failing`.
 
-The tests are in tests/store/test_state_folders.py and test_ailing_disks.py.
+The tests are in tests/storage/store/test_state_folders.py and test_ailing_disks.py.

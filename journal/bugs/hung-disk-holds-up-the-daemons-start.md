@@ -14,4 +14,4 @@ The main thread read the last timescale from the disk.
 
 Another thread reads it. After a second without an answer a new timescale begins, which is always safe.
 
-The test is `test_both_programs_start_are_killed_and_start_again` in tests/store/test_ailing_disks.py.
+The test is `test_both_programs_start_are_killed_and_start_again` in tests/storage/store/test_ailing_disks.py.

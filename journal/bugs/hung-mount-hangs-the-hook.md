@@ -8,4 +8,4 @@
 
 **Fix.** It asks with `AT_STATX_DONT_SYNC`, which takes the kernel's cached facts.
 
-**Tests.** `test_a_hung_mount_holds_up_no_removal`, in tests/host/test_lesser_users.py.
+**Tests.** `test_a_hung_mount_holds_up_no_removal`, in tests/daemon/test_lesser_users.py.

@@ -14,4 +14,4 @@ The main thread, which the watchdog watches, read, wrote and looked for `last-pa
 
 `DiskNote` and `DiskThread` do all that on threads that have no other work. At the start the agent waits a second for `last-page`. Without an answer the clock counts as having been set in this boot, which costs only an epoch of its own.
 
-The tests are in tests/store/test_ailing_disks.py.
+The tests are in tests/storage/store/test_ailing_disks.py.

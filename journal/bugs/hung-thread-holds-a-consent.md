@@ -8,4 +8,4 @@
 
 **Fix.** Every consent goes through `ConsentSlot::give`, which returns once the timing thread has written it down. Otherwise it takes the consent back, and the command exits 2.
 
-**Test.** `test_a_hung_timing_thread_takes_no_consent_that_a_restart_would_lose`, in tests/clock/test_faults_together.py.
+**Test.** `test_a_hung_timing_thread_takes_no_consent_that_a_restart_would_lose`, in tests/clock/page/test_faults_together.py.

@@ -1,5 +1,7 @@
 # An upgrade that a power cut interrupted keeps a mixed release
 
+**Closed in 0.8.0,** which keeps no earlier release in service, and [refuses to install](../upgrades-from-0.7.0.md) in an unfinished upgrade. The code and the tests that are named below are gone.
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** The power went after the agent's package was unpacked. The second installation ended well, and still no application could open the clock.

@@ -9,4 +9,4 @@
 
 **Fix.** When a round with no answer finds the counter below the last round's, the last exchange is moved back as far.
 
-**Test.** `test_an_outage_stays_as_long_when_the_counter_jumps_back`, in tests/clock/test_questioned_bounds.py.
+**Test.** `test_an_outage_stays_as_long_when_the_counter_jumps_back`, in tests/clock/page/test_questioned_bounds.py.

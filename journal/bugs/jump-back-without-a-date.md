@@ -8,7 +8,7 @@
 
 **Open.** Each handle keeps its own order. No fix is possible between handles: see [unseen-counters.md](../unseen-counters.md).
 
-**Test.** `Unseen.AJumpBackWithNoDateKeepsOrder` and `Unseen.TheHostsTimeLeavesNoDipAfterAJumpBack`, in tests/sync/unseen_test.cpp, are expected to fail.
+**Test.** `Unseen.AJumpBackWithNoDateKeepsOrder` and `Unseen.TheHostsTimeLeavesNoDipAfterAJumpBack`, in tests/servo/sync/unseen_test.cpp, were expected to fail until the ceiling came.
 
 **Narrowed by the [ceiling](../ceiling.md).** Members keep order under a marker with no date. With no marker at all, the ceiling shows any jump that leaves its quantum, so under 65.5 µs is left. Closing that takes a shared write at every read, which cost 7 to 8 times `clock_gettime` with four threads. An observer leaves no record, as before.
 

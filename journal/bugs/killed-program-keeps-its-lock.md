@@ -16,4 +16,4 @@ Every thread that touches a state disk first takes an empty table of its own (`c
 
 The first version handed each look at the files to the disk thread and back. An idle agent's background threads then woke 5.3 times a second and the daemon's 17, over their limits of 2 and 12. Now the disk thread repeats the look by itself, and the agent's looks at files that have not changed lately every 2.5 s, where it was every second.
 
-The test is `test_both_programs_start_are_killed_and_start_again` in tests/store/test_ailing_disks.py.
+The test is `test_both_programs_start_are_killed_and_start_again` in tests/storage/store/test_ailing_disks.py.

@@ -27,9 +27,31 @@ So most of the growth remained, and the gain was no larger than the noise at 350
 
 No descriptor or file was left. So there is no leak. Five sixths are the copies that a flush makes and frees, which the allocator keeps for the next flush.
 
-**Open.** Neither cure was kept.
+Trimming after every flush gave back two thirds, but the next flush needed the memory again, so the peak stayed.
 
-- Trimming gives back two thirds. It took 50 to 160 µs of CPU, under the locks of the arenas, one after another, and a disk thread can lose its core while it holds one. The next flush needs the memory again, so the peak stays.
-- What is in use holds the records of guests that have left. They are what the daemon writes back if its database is damaged, and such a guest is not there to offer its own copy. Dropping them would lose the host's copy of an acknowledged save, to gain 5 MB after 10,000 names.
+**Fix.** The records of a guest that has left are *parked* in one sorted array. A flush still reads every row, to notice damage, but only counts those that equal a parked record, and merges the rest.
+If one is missing, or the disk has news of a parked region, they all go back into the ledger, and the flush is the full merge that it always was. The heap is trimmed once after such a merge.
 
-**Test.** `CreateWhole.LeavesNothingInTheFolderForAKillToStrand`, in tests/platform/mapping_test.cpp. `HostReplicaTest.GuestsThatHaveLeftTakeNoMemory` is expected to fail.
+Guests came 25 at a time, saved and left. One run each, side by side:
+
+| the daemon's anonymous memory, in kB, after | 100 names | 300 | 600 | 900 | 1,200 |
+|---|---|---|---|---|---|
+| 0.7.0 | 3,824 | 4,744 | 5,316 | 5,892 | 5,512 |
+| with parked records | 3,556 | 3,832 | 4,000 | 4,284 | 4,536 |
+
+We had guessed that the line would now be flat. Most of what is left is not calibration's. With 50 guests at a time, the daemon grew by 1.0 kB for each of 3,000 names, and by 0.75 kB if none of them saved.
+By reading, that part is the event log's list of departed guests, and the copies that tidying makes of it. It stops growing at 4,352 names, since older logs are deleted. SQLite's cache stops at 2 MB.
+
+**Open: a record's own 64 bytes stay.** They are what the daemon writes back if its disk loses the record, and a guest that has left is not there to offer its own copy. That copy can only be in memory or on a disk.
+
+| where else it could be | why not |
+|---|---|
+| nowhere | A damaged database would lose the host's copy of an acknowledged save |
+| a second file in the state folder | It is lost with the folder, which the daemon survives today |
+| a file with no name, held open | It is lost with the disk, and keeps that disk from being unmounted or made read-only |
+| shared memory | That is the same memory, out of the heap's sight |
+
+After a repair, each repaired guest also keeps its account and its place in the ledger, about 0.6 kB by their sizes, until it has come back and been told.
+
+**Tests.** `CreateWhole.LeavesNothingInTheFolderForAKillToStrand`, in tests/common/platform/mapping_test.cpp, and `DepartedGuests.*` in tests/storage/store/host_replica_test.cpp.
+Of those, `TakeNoMemory` is expected to fail, and asserts the limit of 100 bytes for each name.

@@ -29,4 +29,4 @@ This release may be worse than 0.4.0 here: it was in 6 pairs of runs, and better
 
 **Fix.** None of those could end it, since at some phases the gaps do not overlap at all. A responder now [outranks the loops for short turns](../real-time-responders.md). A daemon that may not do that is as it was.
 
-**Test.** `test_beside_real_time_loops_every_guest_is_back_in_time`, in tests/sim/live/test_full_hosts_long.py. tests/host/test_real_time_loops.py staggers the loops so that no gaps overlap, and fails every time at 0.5.0.
+**Test.** `test_beside_real_time_loops_every_guest_is_back_in_time`, in tests/sim/live/test_full_hosts_long.py. tests/daemon/test_real_time_loops.py staggers the loops so that no gaps overlap, and fails every time at 0.5.0.

@@ -38,5 +38,5 @@ Release 0.5.0 could also [see a lead that was not there](held-up-agent-steps-ahe
   In the third, a second marker followed. The checker then withdraws its whole allowance for that marker, and reported 10.8 ms, of which about 30 µs were the excess. Such a clock has no bound, keeps order, and is within what [the manual](../../docs/internals/clock-page.md#order-across-a-jump) says.
   The usual drawn faults showed it on none of 3,000 hosts. We left the limit as it is, since a ceiling on the page will replace the tie.
 
-**Tests.** `StandingClock.IsNotLiftedPastTheTruthByALateModel` and `StandingClock.ThatWasJustAheadStaysBehindOnceTheTruthHasPassedIt`, in tests/sync/recovery_test.cpp. The second overshoots by up to 8.8 µs with neither change, and by 3 ms with the page's alone.
+**Tests.** `StandingClock.IsNotLiftedPastTheTruthByALateModel` and `StandingClock.ThatWasJustAheadStaysBehindOnceTheTruthHasPassedIt`, in tests/servo/sync/recovery_test.cpp. The second overshoots by up to 8.8 µs with neither change, and by 3 ms with the page's alone.
 `test_a_late_model_after_a_pause_with_a_lead_causes_no_overshoot`, in tests/sim/virtual/test_fleet.py, has the pauses and stalls.

@@ -8,5 +8,5 @@
 
 **Fix.** For an entry that slows the clock, the allowance doubles only at every eighth failure once it is 8 µs. A very slow machine still publishes in the end.
 
-**Tests.** tests/clock/allowance_test.cpp checks the rule, and makes seven attempts 100 µs late each. Without the fix the last is published, and the clock stands until it has made up 50 µs. With it nothing is lost.
+**Tests.** tests/clock/page/allowance_test.cpp checks the rule, and makes seven attempts 100 µs late each. Without the fix the last is published, and the clock stands until it has made up 50 µs. With it nothing is lost.
 So the mechanism is real, and has the size that was seen. But the one run that showed it left no trace, and the checker's message did not tell a lag from a step. It was more likely [the checker's own fault](judge-takes-a-catch-up-for-a-step.md).

@@ -9,7 +9,7 @@ The clock stood 2.9 to 3.0 s ahead, and SYNCED took 5.8 to 6.0 s, in two runs of
 
 A held alarm does in place of the outage, since the daemon publishes no time under it. A guest that resumed 3 s into a hold, and was paused again until after the lift, stood 3.1 s ahead. An agent that started 3 s into a hold, and whose region was then cut, gave 3.2 s.
 
-**Cause.** At an alarm, `retie` in src/clock/terms.cpp ties the present value of the counter to the host's last published time. Here that time is 3 s old, and the clock has run on since. `reach` counts those 3 s again.
+**Cause.** At an alarm, `retie` in src/clock/page/terms.cpp ties the present value of the counter to the host's last published time. Here that time is 3 s old, and the clock has run on since. `reach` counts those 3 s again.
 
 No fix in the guest alone can keep order. [The argument for undated markers](../unseen-counters.md#a-pause-without-a-date-counts-twice) holds here too. The reference may have stood still for those 3 s while the counter ran, which looks like a leap.
 Applications may then have read on for 3 s with no agent, before the counter was set back under the marker. The page, the region and the date are the same in both histories, and order in this one needs the lead.
@@ -55,7 +55,7 @@ In 120,000 drawn histories with setbacks, none lost order that kept it without t
 - The host really slept. The daemon cannot see what that did to a VM's TSC.
 - The reference is steered, or the clock had no bound, and the agent was down for long. The alarm may have been for a new rate, so the lead is 2% of that time, if that is less than the outage.
 
-**Test.** tests/clock/account_test.cpp and tests/clock/test_late_alarms.py. `Terms.KeepOrderThroughSetbacks*` and `Histories.WithAlarmsAndDatedMarkersAllHandlesOfAnEpochAreInOrder` draw the account.
+**Test.** tests/clock/page/account_test.cpp and tests/clock/page/test_late_alarms.py. `Terms.KeepOrderThroughSetbacks*` and `Histories.WithAlarmsAndDatedMarkersAllHandlesOfAnEpochAreInOrder` draw the account.
 `Alarms.OneThatTheAgentSeesLateInAnOutageLeavesNoLeadAtTheNextMarker`, which has none, `Account.LeavesNoLeadHoweverLongTheAgentWasDown` and `Account.LeavesNoLeadIfTheAgentStoppedUnderAHold` are expected to fail. `Alarms.OneAfterTheReferenceStoodStillKeepsOrderAtAMarker` is the other history.
 
 **Perhaps the same, in the audit.** On drawn seed 613361618, run by hand, a sealed reader once stood 209 ms ahead. In one replay, the readers of one guest stood 110 ms ahead with no bound, whether sealed or not, which is 66 ms past the check's limit.

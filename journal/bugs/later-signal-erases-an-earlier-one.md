@@ -19,4 +19,4 @@ That first form still failed one drawn history in 20,000. The agent had seen the
 
 0.4.0's `judge` was run beside the new one, on the same terms. They kept order in 20,000 histories of dated markers for each of: no other fault, wide bounds, alarms, and changes of timescale. In the four cases above, a loaded library of 0.4.0 is still wrong.
 
-**Test.** `Terms.KeepOrderThroughAllOfThese`, the five before it and `Terms.LeaveNoLiftOnATimescaleThatTheHostHasLeft`, in tests/clock/terms_test.cpp.
+**Test.** `Terms.KeepOrderThroughAllOfThese`, the five before it and `Terms.LeaveNoLiftOnATimescaleThatTheHostHasLeft`, in tests/clock/page/terms_test.cpp.

@@ -16,6 +16,6 @@ With five or six runs at once on three cores, that part of the schedule showed i
 The simulator reports such a lead by this bug's name, and [the run fails](../known-misses.md). It first did so after any loss and two markers. A reviewer found that too wide, so it now asks for a lost region and an outage too.
 It also allowed 200 ms, since a guest on a shared oscillator may be 125 ms past its last round when the pause comes. It now goes by that guest's own rounds.
 
-**Test.** `Handover.*` in tests/clock/alarms_test.cpp. `Handover.ToARegionThatWasMarkedInTheSamePauseLeavesNoLeadAtTheNextMarker` is expected to fail. `test_two_pauses_with_lost_files_leave_no_more_lead_than_the_handover_took`, in tests/sim/live/test_random_faults.py, runs the real programs, and accepts the lead up to that size.
+**Test.** `Handover.*` in tests/clock/page/alarms_test.cpp. `Handover.ToARegionThatWasMarkedInTheSamePauseLeavesNoLeadAtTheNextMarker` is expected to fail. `test_two_pauses_with_lost_files_leave_no_more_lead_than_the_handover_took`, in tests/sim/live/test_random_faults.py, runs the real programs, and accepts the lead up to that size.
 
 **Closed by the ceiling.** A marker now holds the clock at the [ceiling](../ceiling.md), or a quantum above its date. No tie is kept, so nothing can age into a lead. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -29,4 +29,4 @@ A total cannot be taken back, so a gap of over 3 s with no fresh exchange is add
 **Mended later.** If the round with the leap had no exchange, the dropout was dated at the end of the old margin. The exchange that shows the leap now moves that date back, as far as the round before.
 In a guest's log, the line `found_wrong` gives its stretch by the guest's clock, as the stamps do, so it includes the leap.
 
-**Tests.** `LeapTest`, in tests/guest/statistics_test.cpp, and `test_a_leap_with_no_marker_is_not_booked_as_an_outage`, in tests/monitor/test_counts_and_panels.py.
+**Tests.** `LeapTest`, in tests/agent/statistics_test.cpp, and `test_a_leap_with_no_marker_is_not_booked_as_an_outage`, in tests/monitor/test_counts_and_panels.py.

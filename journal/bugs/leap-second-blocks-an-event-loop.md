@@ -8,4 +8,4 @@
 
 **Fix.** The timer forgets its deadline whenever the cycle's time breaks: at a leap, a step of UTC or TAI, or a new epoch.
 
-**Test.** `Cycle.SetsItsTimerAgainIfTheClockIsSetBackInTheSpin`, in tests/clock/cycle_test.cpp.
+**Test.** `Cycle.SetsItsTimerAgainIfTheClockIsSetBackInTheSpin`, in tests/clock/page/cycle_test.cpp.

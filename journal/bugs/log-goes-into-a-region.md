@@ -8,4 +8,4 @@
 
 **Fix.** Each program first opens /dev/null on any of the three that is closed.
 
-**Tests.** `test_closed_standard_descriptors_become_no_file_of_the_programs`, in tests/host/test_inherited_state.py.
+**Tests.** `test_closed_standard_descriptors_become_no_file_of_the_programs`, in tests/daemon/test_inherited_state.py.

@@ -28,4 +28,6 @@ So each sleep earns seven times its length, and a wait of 45 µs or more sleeps 
 
 **Cost.** Those late ticks, also on machines that have no throttle. A confined thread cannot find out whether there is one.
 
+**The test's limits** follow from this. Half of the time asleep counts, so the throttle's 50 ms take 100 ms of sleep, and a seventh of a second is 143 ms. Its upper limit of 100 ms went with the factor of twelve, which gave 83 ms and was too little. It was then 200 ms for a while, and the range is now 100 to 144.
+
 **Test.** `WakeUps.ALoopWith50UsToSpareSleepsEnoughForTheThrottle` and `AShortWaitTriesThreeSleepsThatAreLongEnoughToBlock`.

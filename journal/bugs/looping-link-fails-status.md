@@ -8,7 +8,7 @@ With `guest-x` a link to itself, `status`, `doctor` and `mark --all` each exited
 
 ## Cause
 
-`try_mapping` calls the throwing `fs::exists` before its `try` (src/cli/survey.cpp). `mark` meets the same error again in `void_earlier_regions`, outside its loop over the guests, so that step ends early.
+`try_mapping` calls the throwing `fs::exists` before its `try` (src/tools/cli/survey.cpp). `mark` meets the same error again in `void_earlier_regions`, outside its loop over the guests, so that step ends early.
 
 ## Fix
 
@@ -16,4 +16,4 @@ No link in the folder is followed, so such an entry is an `unusable` row like an
 
 ## Tests
 
-`test_a_link_to_itself_spoils_only_its_own_row`, in tests/cli/test_operator_bugs.py. `test_a_link_that_leads_nowhere_spoils_no_other_guests_status`, in tests/host/test_lesser_users.py.
+`test_a_link_to_itself_spoils_only_its_own_row`, in tests/tools/cli/test_operator_bugs.py. `test_a_link_that_leads_nowhere_spoils_no_other_guests_status`, in tests/daemon/test_lesser_users.py.

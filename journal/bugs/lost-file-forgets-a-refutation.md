@@ -11,7 +11,7 @@ docs/reference/holdover.md says that the refutation lasts until the guest reboot
 **Fix.** A new page starts with the agent's area of the old one, at a handover too. For a page that is gone, the agent keeps the failures in `failed-assumptions`, in its state folder. It reads that only if this boot has had another page. If the file is damaged, or its disk does not answer in 0.5 s, the line counts as refuted.
 If the page and the state folder are both lost with no agent running, no record is left.
 
-**Test.** `test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost` in tests/clock/test_faults_together.py.
+**Test.** `test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost` in tests/clock/page/test_faults_together.py.
 
 **With page, region and state folder all lost,** the tester of recorded histories got SYNCED readings that were 2.2 µs wrong. A missing note was taken for good news.
 Now an agent that finds a trace of an earlier clock, of which neither the region nor `last-page` knows, counts the shared oscillator as refuted. It must ask before it writes `last-page` itself, which our first version got wrong. A running agent also writes a deleted note again.

@@ -17,4 +17,16 @@ Page, region and counter are then the same as in the first. So is the ceiling af
 | Call both unknown | Wrong readings would then raise no alert. A needless alert after two faults is the lesser harm |
 | Keep a copy of the marker outside the region | A VM sees nothing else of its host. And readers do not see the copy, so it would not show that they had lost their bound in time |
 
+**A note on the host was tried.** The host could note each marker outside the region, and raise it again in the next one. experiments/lost_marker plays that against the real publisher. The results are the same whether or not the agent sees the cut first.
+
+| is it found wrong? | a marked jump | an unmarked one | an unmarked one, after an old marker | a jump that is marked too late |
+|---|---|---|---|---|
+| it should be | no | yes | yes | yes |
+| with no note | yes | yes | yes | yes |
+| a new marker in the next region | no | yes | no | no |
+| the noted marker in the next region | no | yes | yes | no |
+
+The first and the last history leave the same note, so no use of a note can acquit the one and convict the other. The last row would swap a needless alert for a missed one, though one that is missed with no loss too.
+The host's side was not built. It needs a further file for each guest, which root, the daemon and an agent would all have to write and trust.
+
 **Test.** `CutRegion.GetsAJumpFoundWrongOnlyIfNobodyHadMarkedIt` plays both histories. Its check of the first is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Every program flushes and checks its output once, and exits 3 with a message that says that the command itself was carried out.
 
-**Tests.** `test_output_that_cannot_be_written_is_a_failure`, in tests/host/test_inherited_state.py.
+**Tests.** `test_output_that_cannot_be_written_is_a_failure`, in tests/daemon/test_inherited_state.py.

@@ -12,4 +12,4 @@
 
 **Cost.** A death just before the publication, with a lost page, now [loses the consent](two-lost-files-lose-a-consent.md).
 
-**Tests.** `KeptConsents.NorDoesItStandAgainIfThePageIsLostToo` and `KeptConsents.OneThatThePageDidNotTakeStillStands`, in tests/guest/consent_keeper_test.cpp.
+**Tests.** `KeptConsents.NorDoesItStandAgainIfThePageIsLostToo` and `KeptConsents.OneThatThePageDidNotTakeStillStands`, in tests/agent/consent_keeper_test.cpp.

@@ -35,7 +35,7 @@ A wrong stretch whose region was lost used to be reported if its question had to
 | 0.4.0's agent takes over a bound that is in question | It keeps no question, and may confirm the bound or meet a marker without leaving a trace |
 | An agent dies between removing the old `PATH.last` and filling the new one | That takes milliseconds, and was not closed |
 
-**Tests.** `test_a_jump_is_found_wrong_though_the_page_is_lost_with_no_agent` and the two after it, in tests/clock/test_questioned_bounds.py, and `Questions.*` in tests/clock/stamp_test.cpp.
+**Tests.** `test_a_jump_is_found_wrong_though_the_page_is_lost_with_no_agent` and the two after it, in tests/clock/page/test_questioned_bounds.py, and `Questions.*` in tests/clock/page/stamp_test.cpp.
 
 **Changed by the [ceiling](../ceiling.md).** The question now lives in the page's entry. It outlasts a lost region or ceiling with no agent, which it did not before. But `PATH.last` is gone, so the loss of the page alone now hides the stretch.
 A copy beside the ceiling was turned down: members can write that file, and must have no say in a bound. The stamps still lose their bound.

@@ -12,4 +12,4 @@
 
 **Option that lost.** Staying at the inherited status until the clock is set. The log would say SYNCED through a whole outage of the daemon.
 
-**Test.** `StatusChangesTest.APageThatWasLostWithNoAgentIsOneDropoutAndNoReturnBeforeIt`, in tests/events/status_changes_test.cpp.
+**Test.** `StatusChangesTest.APageThatWasLostWithNoAgentIsOneDropoutAndNoReturnBeforeIt`, in tests/storage/events/status_changes_test.cpp.

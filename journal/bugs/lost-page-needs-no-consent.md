@@ -5,7 +5,7 @@
 **How it showed.** The daemon was restarted from the reference `tai` to `raw`, so the guest ran unbounded and waited for consent. Its agent was killed, its page deleted or cut short, and the agent started again.
 One open handle fell by 57 years, and was SYNCED. It did not fall if nothing was lost, or the region, or `PATH.last`. The promises are that a handle never reads below itself, and that setting the clock back after such a loss needs consent as usual.
 
-**Cause.** `started_elsewhere` in src/publish/writer.cpp needs the old page, so the new one is simply set. `continues` in src/clock/reader.cpp then drops the handle's mark, since the new page is on another timescale.
+**Cause.** `started_elsewhere` in src/clock/publish/writer.cpp needs the old page, so the new one is simply set. `continues` in src/clock/page/reader.cpp then drops the handle's mark, since the new page is on another timescale.
 
 **Fix.** Two parts, each enough for the open handle.
 

@@ -29,4 +29,4 @@ Until then the handle is as wrong as if no agent had come. A marked jump is not 
 The [bequest](../bequest.md) is what allows that. Without it the new page would have no time until an exchange, and handles would stand at the marker for as long as the daemon was away.
 If the region is lost too, [nothing can reach the handle](synced-on-lost-files.md).
 
-**Test.** `Damage.AHandleTakesNoBoundFromLostFilesOnceTheNextAgentHasStarted`, in tests/publish.
+**Test.** `Damage.AHandleTakesNoBoundFromLostFilesOnceTheNextAgentHasStarted`, in tests/clock/publish.

@@ -13,4 +13,4 @@ The stamps since the last exchange, 76 to 120 of them at 1 kHz, also lose their 
 
 **Fix.** An alarm that comes with a void or absent signal, or with a new page, has the cause `lost_page`, unless the daemon says that the reference is not fine.
 
-**Test.** `test_a_cut_region_is_not_logged_as_a_fault_of_the_reference` in tests/clock/test_faults_together.py.
+**Test.** `test_a_cut_region_is_not_logged_as_a_fault_of_the_reference` in tests/clock/page/test_faults_together.py.

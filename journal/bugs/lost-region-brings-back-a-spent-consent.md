@@ -10,4 +10,4 @@
 
 **Fix.** The page's copy says that it was about to be used. On a new page, that counts as spent.
 
-**Test.** `KeptConsents.OneThatWasUsedNeverStandsOnANewPage`, in tests/guest/consent_keeper_test.cpp, tries each set of lost files.
+**Test.** `KeptConsents.OneThatWasUsedNeverStandsOnANewPage`, in tests/agent/consent_keeper_test.cpp, tries each set of lost files.

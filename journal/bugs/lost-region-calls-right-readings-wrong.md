@@ -14,5 +14,5 @@ If the page is lost too while no agent runs, [the next page inherits the questio
 
 **Option that lost.** Reporting no stretch for a lost region. If the loss did erase an alarm, or the counter jumped unmarked, wrong readings would go unreported.
 
-**Test.** `test_a_lost_region_does_not_call_right_readings_wrong` in tests/clock/test_faults_together.py.
-`test_a_region_that_is_lost_in_an_outage_is_judged_after_it`, in tests/clock/test_questioned_bounds.py, adds an outage, a restart and a true jump.
+**Test.** `test_a_lost_region_does_not_call_right_readings_wrong` in tests/clock/page/test_faults_together.py.
+`test_a_region_that_is_lost_in_an_outage_is_judged_after_it`, in tests/clock/page/test_questioned_bounds.py, adds an outage, a restart and a true jump.

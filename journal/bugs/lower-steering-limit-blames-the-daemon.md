@@ -9,4 +9,4 @@
 **Fix.** A dropout in the round in which the limit changes is `reference_broke`.
 An alarm for a lower limit too was weighed. It would take a sound bound from guests that have no agent.
 
-**Tests.** `StatisticsTest.BlamesNoSilenceForANewSteeringLimit`, and `test_a_lower_steering_limit_is_a_change_of_the_reference` in tests/cli/test_true_causes.py.
+**Tests.** `StatisticsTest.BlamesNoSilenceForANewSteeringLimit`, and `test_a_lower_steering_limit_is_a_change_of_the_reference` in tests/tools/cli/test_true_causes.py.

@@ -8,4 +8,4 @@
 
 **Fix.** Each file is looked at once, and each process's descriptors are listed once.
 
-**Tests.** `test_a_users_many_mappings_do_not_hold_up_a_mark`, in tests/host/test_lesser_users.py.
+**Tests.** `test_a_users_many_mappings_do_not_hold_up_a_mark`, in tests/daemon/test_lesser_users.py.

@@ -10,4 +10,4 @@
 
 Our first version passed its own tests and still missed every VM under real libvirt, even by name. It moved an alias aside before deleting it, and /proc then showed QEMU's file under that random name. Only folders are moved aside now.
 
-**Tests.** `test_a_running_vms_deleted_region_is_reached_with_no_daemon`, in tests/packaging/test_libvirt.py. `test_a_mark_reaches_a_deleted_region` and `test_the_sleep_hook_reaches_a_deleted_region`, in tests/host/test_marking.py.
+**Tests.** `test_a_running_vms_deleted_region_is_reached_with_no_daemon`, in tests/packaging/test_libvirt.py. `test_a_mark_reaches_a_deleted_region` and `test_the_sleep_hook_reaches_a_deleted_region`, in tests/daemon/test_marking.py.

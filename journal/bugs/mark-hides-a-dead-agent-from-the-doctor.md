@@ -11,4 +11,4 @@ A guest that is paused long before it is marked stays broken until it resumes, a
 
 **Where else.** The alerts [have a time limit](marker-silences-a-dead-agent.md) for this.
 
-**Test.** `test_a_mark_excuses_no_agent_that_was_silent_before`, in tests/cli/test_doctor_hidden.py.
+**Test.** `test_a_mark_excuses_no_agent_that_was_silent_before`, in tests/tools/cli/test_doctor_hidden.py.

@@ -9,4 +9,4 @@ And it exited 0 though the regions had been moved, if the value was a string on 
 
 **Fix.** The path counts from the root, as it does for the packaged daemon, and an equal name is enough. A file's known keys are taken before its unknown ones are refused, which helps the hooks too.
 
-**Test.** tests/host/test_moved_regions.py.
+**Test.** tests/daemon/test_moved_regions.py.

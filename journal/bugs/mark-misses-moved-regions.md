@@ -14,4 +14,4 @@ An operator resumes a VM after a 0, and its guest would then be SYNCED on a coun
 | Fail only if no guest was found | Regions stay in the default folder until the host's next boot |
 | Take the folder from the settings | They may have been edited since the daemon and the VMs started, so a 0 would still prove nothing |
 
-**Test.** tests/host/test_moved_regions.py.
+**Test.** tests/daemon/test_moved_regions.py.

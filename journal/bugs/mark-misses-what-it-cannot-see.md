@@ -24,4 +24,4 @@ The rule for containers first asked whether the daemon was outside, and kept the
 
 After a loss, whoever cannot search gets 1 until the daemon has seen the region come free, or root's `mark --all` has found no holder. If the record was lost, that lasts until the host boots. The sleep hook, the rule for new CPUs and `provision` use the same search.
 
-**Test.** tests/host/test_hidden_holders.py.
+**Test.** tests/daemon/test_hidden_holders.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The folder's file system goes by both numbers, and a candidate by its own `stat` once that can be had. The search for renamed regions had the same mistake, and found none on such a file system. btrfs has two numbers too, and was not tried.
 
-**Test.** `test_a_region_in_use_on_an_overlay_is_marked_once` in tests/host/test_hidden_holders.py.
+**Test.** `test_a_region_in_use_on_an_overlay_is_marked_once` in tests/daemon/test_hidden_holders.py.

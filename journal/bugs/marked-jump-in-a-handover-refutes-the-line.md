@@ -13,4 +13,4 @@ To treat such a round as disrupted would also do, but would throw away the evide
 
 [The other way](marked-jump-refutes-the-line.md) for a value from beyond a marker to reach the synchronizer was closed earlier.
 
-**Test.** `test_a_marked_jump_in_a_handover_refutes_nothing`, in tests/guest/test_pauses.py, stops the agent as the new page takes its name, and jumps either way. Without the fix the oscillator is refuted.
+**Test.** `test_a_marked_jump_in_a_handover_refutes_nothing`, in tests/agent/test_pauses.py, stops the agent as the new page takes its name, and jumps either way. Without the fix the oscillator is refuted.

@@ -8,4 +8,4 @@
 
 **Fix.** It reads the counter first, and looks afterwards.
 
-**Test.** `test_a_marked_jump_back_just_after_the_agents_look_refutes_nothing`, in tests/guest/test_pauses.py, stops the agent there with a fault module. Without the fix the oscillator is refuted.
+**Test.** `test_a_marked_jump_back_just_after_the_agents_look_refutes_nothing`, in tests/agent/test_pauses.py, stops the agent there with a fault module. Without the fix the oscillator is refuted.

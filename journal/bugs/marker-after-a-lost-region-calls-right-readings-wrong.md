@@ -16,4 +16,4 @@ A marker that is already in the new region at the handover closes it too, unless
 **Cost.** A jump under the marker cannot be told from an unmarked one before the loss. So an unmarked jump, a lost region and a marker, with no exchange between them, [log nothing](lost-page-hides-a-wrong-stretch.md).
 Nor do that jump and that marker with no loss. The stamps of the stretch still lose their bound at the loss.
 
-**Tests.** `test_a_marked_jump_is_not_found_wrong_after_the_region_is_lost`, in tests/clock/test_questioned_bounds.py, and `Questions.OfALostRegionEndAtAMarker*`.
+**Tests.** `test_a_marked_jump_is_not_found_wrong_after_the_region_is_lost`, in tests/clock/page/test_questioned_bounds.py, and `Questions.OfALostRegionEndAtAMarker*`.

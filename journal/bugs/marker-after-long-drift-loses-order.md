@@ -25,6 +25,6 @@ Putting the second rule into the tie would serve 0.4.0's library too, but that t
 **Also open,** with a running agent, after an alarm that may be a step back, or a second one under a hold. The tie is then still carried forward, and order is lost at a marker if the drift was over 700 ms, or 1.7 s where the step is allowed for.
 An old tie cannot show that it has that second already, so alarms would [add up again](alarms-pile-up-a-lead.md). Nor can it show that the reference stood still under a hold.
 
-**Test.** `Drift.*` in tests/clock/alarms_test.cpp, and `Terms.KeepOrderThroughLongDriftsWhileTheAgentRuns`. `Drift.OfAnySizeKeepsOrderAtAMarkerThoughTheAgentHasStopped` and `Drift.OfAnySizeKeepsOrderAtAMarkerThatFollowsAnAlarmThatMayBeAStep` are expected to fail.
+**Test.** `Drift.*` in tests/clock/page/alarms_test.cpp, and `Terms.KeepOrderThroughLongDriftsWhileTheAgentRuns`. `Drift.OfAnySizeKeepsOrderAtAMarkerThoughTheAgentHasStopped` and `Drift.OfAnySizeKeepsOrderAtAMarkerThatFollowsAnAlarmThatMayBeAStep` are expected to fail.
 
 **Closed by the ceiling.** No member reads below another under any marker, since the clock stands at the [ceiling](../ceiling.md) and needs no date for that. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -11,4 +11,4 @@ docs/reference/cli.md says that a dropout is not planned if it had begun before 
 
 A long pause with a running counter, or with a jump forwards past its own length, is now unplanned if it is first marked after the margin. From inside it is the same as a hung agent. Marking it at its start keeps it planned.
 
-**Tests.** `test_a_dropout_that_began_before_the_marker_is_not_planned` and `test_a_pause_that_is_marked_at_its_start_and_at_its_end_is_planned`, in tests/cli/test_gaps_in_the_record.py.
+**Tests.** `test_a_dropout_that_began_before_the_marker_is_not_planned` and `test_a_pause_that_is_marked_at_its_start_and_at_its_end_is_planned`, in tests/tools/cli/test_gaps_in_the_record.py.

@@ -9,4 +9,4 @@
 **Fix.** A model that only coasts does not renew the tie. A new model keeps the old tie, carried along, if that is later and its bound does not refute it. Recovery now takes 0.11 s.
 That [lost order after a long drift](marker-after-long-drift-loses-order.md). So the tie now follows a bound of up to 600 ms, and recovery from a wider one takes 1.6 s.
 
-**Test.** `Leads.StopGrowingWithTheBoundInALongOutage` and `Leads.DoNotGrowWithAStallInTheOnlyExchangeAfterAMarker`, in tests/sync/leads_test.cpp.
+**Test.** `Leads.StopGrowingWithTheBoundInALongOutage` and `Leads.DoNotGrowWithAStallInTheOnlyExchangeAfterAMarker`, in tests/servo/sync/leads_test.cpp.

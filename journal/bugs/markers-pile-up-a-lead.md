@@ -8,4 +8,4 @@
 
 **Fix.** A clock that stands at a marker aims at that marker's date, and slews back to it at half speed when it runs on.
 
-**Test.** `Leads.DoNotPileUpOverManyMarkers`, in tests/sync/leads_test.cpp.
+**Test.** `Leads.DoNotPileUpOverManyMarkers`, in tests/servo/sync/leads_test.cpp.

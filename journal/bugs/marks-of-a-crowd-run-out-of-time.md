@@ -8,4 +8,4 @@
 
 **Fix.** The [folder's record](mark-misses-what-it-cannot-see.md) now shows when none has. If so, and an agent has claimed each named guest's present region, there is no search. `--all` still searches, and so does every call after a loss. The crowd was not measured again.
 
-**Test.** `test_marking_one_guest_looks_through_no_process_while_nothing_is_lost` in tests/host/test_hidden_holders.py.
+**Test.** `test_marking_one_guest_looks_through_no_process_while_nothing_is_lost` in tests/daemon/test_hidden_holders.py.

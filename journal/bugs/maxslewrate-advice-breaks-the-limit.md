@@ -8,4 +8,4 @@
 
 **Fix.** The manual and the doctor now say under half the limit. The manual adds that chronyd's changes of frequency count too. Doubling the limit inside the daemon would widen every bound, and change what a released setting means.
 
-**Test.** `Advice.SlewsOfUnderHalfTheLimitKeepIt`, in tests/utc/steering_test.cpp.
+**Test.** `Advice.SlewsOfUnderHalfTheLimitKeepIt`, in tests/daemon/utc/steering_test.cpp.

@@ -30,9 +30,25 @@ The segments are marked for removal at once, so they last as long as any handle 
 **Open** if the counter goes back under the marker, or either program has no trail. A container has its own System V memory as a rule, and under a seccomp filter the library does not risk the calls. Nor does a handle get one later if none existed at its opening. The cure there is to admit the program as a member.
 
 It is also open once the agent and every handle have ended, since the trails go with their last holder. The tester of the core saw 2.3 to 2.7 s after a double outage of that length.
-The next agent then has the same files whether an observer read or the counter leapt, which is the case of the proof above. Segments that outlast their holders would leak one set for each guest that is killed, until the system has none left.
+The next agent then has the same files whether an observer read or the counter leapt, which is the case of the proof above.
+
+**Tried: the next agent takes over the last one's trails.** With experiments/lost_files/lasting-trails.patch, the segments are not marked for removal, and the page's roster leads to them. That cured the case in its test.
+We then launched 60 process guests one after another, in an IPC namespace of their own. Each was stopped cleanly, and its folder deleted.
+
+| guests that have left | 1 | 10 | 50 | 52 | 60 |
+|---|---|---|---|---|---|
+| segments left behind, of the system's 4,096 | 10 | 100 | 500 | 520 | 536 |
+
+From the 53rd on, no user got a trail of its own, though no other guest ran. At two segments each, all trails would end after some 820 guests, with half of the system's segments taken from other programs until a reboot.
+
+| a cure for that leak | why not |
+|---|---|
+| Remove them at a clean stop | The bug stays for each planned outage, and each guest that is killed still leaks |
+| An agent removes the sets that nobody has attached | A guest in an outage leaves just such a set. Only its page says otherwise, and a neighbour need not see that |
+
+A set can be kept for an agent that may come back only by keeping it for one that never will. Telling the two apart takes a keeper, which is a new mechanism in a finished part. For a container, so is a loan of the trail: System V memory has no descriptor to lend.
 
 **Cost.** If the counter leaps ahead under an undated marker, an observer that has read the leap delays SYNCED as a member would, and so does a false trail. The tester of the fixes saw 9.9 s for a leap of 5 s. The most is twice the margin, or 60 s by default.
 Whoever can write a trail can also wipe it or free its page, so [users have their own](any-user-stalls-an-observer.md).
 
-**Tests.** `Order.NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate` and `Order.AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin`. `Order.NorIfTheCounterGoesBackUnderIt` and `Order.NorIfTheTrailsHaveGoneWithTheirLastHolder` are expected to fail. The drawn histories have no trail.
+**Tests.** `Order.NoMemberReadsBelowAnObserverAfterAMarkerWithNoDate` and `Order.AFalseTrailCountsOnlyAsFarAsALeapAndTheMargin`. The two named `Order.NoMemberReadsBelowAnObserverIf...` are expected to fail. The drawn histories have no trail.

@@ -8,7 +8,7 @@ Found by the tester of the disks, with the packaged agent in an emulated VM.
 
 ## Cause
 
-The sandbox's mount of the folder is read-only if the disk was so at the start, and there is none if the folder was missing. `StateMount::restart_if_lost` in src/store/state_mount.cpp asks for a restart only if it has once seen the folder writable. Both programs use it.
+The sandbox's mount of the folder is read-only if the disk was so at the start, and there is none if the folder was missing. `StateMount::restart_if_lost` in src/storage/store/state_mount.cpp asks for a restart only if it has once seen the folder writable. Both programs use it.
 
 ## Fix
 

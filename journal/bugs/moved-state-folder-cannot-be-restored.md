@@ -15,4 +15,4 @@ With the folder missing, systemd did not start the agent at all, so the guest ha
 | Treat both folders alike | After a deletion the program would stop, and a unit with no dash could not start it again. That would trade the calibration for the clock |
 | Advise `Environment=STATE_DIRECTORY=` for a moved folder | The unit gives that folder and all that it holds to its user, which would harm a folder that is shared. It would not help a plant that followed the earlier advice |
 
-**Test.** `test_a_folder_that_a_setting_names_is_waited_for_since_no_start_makes_it`, in tests/store/test_ailing_disks.py.
+**Test.** `test_a_folder_that_a_setting_names_is_waited_for_since_no_start_makes_it`, in tests/storage/store/test_ailing_disks.py.

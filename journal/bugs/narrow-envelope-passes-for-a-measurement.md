@@ -10,7 +10,7 @@ It came three times in one guest. No reading was wrong, since a stored value is 
 **Fix.** The exchanges must also span enough time for 2 ppm to add up to half a round trip. Under the default envelope no such bound comes sooner than that anyway.
 Asking only for one exchange would not do: one exchange says nothing about frequency, so the estimate is still the envelope's.
 
-**Test.** `StoredValues.ANarrowEnvelopeIsNoMeasurement`, in tests/sync/stored_values_test.cpp.
+**Test.** `StoredValues.ANarrowEnvelopeIsNoMeasurement`, in tests/servo/sync/stored_values_test.cpp.
 
 **Two false alarms of the same run.** It also reported two steps back between handles, and a wrong reading just past what an unmarked jump explains. Those counters ran 0.3% and 0.76% slow, and the harness moved them by nominal nanoseconds.
 So its freeze of 4.2 s was a jump back of 32 ms, under [a marker of another timescale](jump-back-on-another-timescale.md), and its jump of 1 ms was one of 1.008 ms.

@@ -9,4 +9,4 @@ The second had a bound of 11 ms, and came 1 s later once the leap second was ann
 
 **Fix.** The doubt is applied to each item's own bound. Nothing else that the translator keeps depends on an item's time, except how much history it has read.
 
-**Test.** `DistantDeadline.TakesNoBoundFromANearOneInTheSameArray`, in tests/utc/calendar_test.cpp. The first case, run again, is unbounded in either order.
+**Test.** `DistantDeadline.TakesNoBoundFromANearOneInTheSameArray`, in tests/daemon/utc/calendar_test.cpp. The first case, run again, is unbounded in either order.

@@ -11,4 +11,4 @@
 **Fix.** The plain command leaves a sound guest alone again, and exits 1. `--force` releases the handles, in a new epoch, and `cotime doctor` names it.
 A guest that nobody vouches for never has a bound, and so exited 3, with a false word about the daemon. A recent exchange now counts as an answer too.
 
-**Tests.** `test_new_epoch_leaves_a_guest_alone_that_needs_none`, and the one before it, in tests/cli/test_status.py. `test_a_reference_that_is_set_far_back_begins_a_new_epoch` asks in the guest again, as it did in 0.4.0.
+**Tests.** `test_new_epoch_leaves_a_guest_alone_that_needs_none`, and the one before it, in tests/tools/cli/test_status.py. `test_a_reference_that_is_set_far_back_begins_a_new_epoch` asks in the guest again, as it did in 0.4.0.

@@ -11,4 +11,4 @@ The jump is not needed. A guest that boots with its counter at -100 s is set 100
 
 **Fix.** That rule is skipped for a clock that is not set, as `Writer::next_switch` already did.
 
-**Test.** `test_the_first_sync_is_right_though_the_counter_is_below_zero`, in tests/guest/test_epochs.py. A first version, which only waited for SYNCED with the counter three years below zero, passed without the fix. It now also asks for the first epoch and no disruption.
+**Test.** `test_the_first_sync_is_right_though_the_counter_is_below_zero`, in tests/agent/test_epochs.py. A first version, which only waited for SYNCED with the counter three years below zero, passed without the fix. It now also asks for the first epoch and no disruption.

@@ -14,4 +14,4 @@ A draft ranked just above the latest record of its identity in any region. The h
 
 A draft takes its rank and its date from its own region alone. Versions still go on from any.
 
-The test is `History.NorDoThoseBesideANeighbourWhoseDateIsAhead` in tests/store/histories_test.cpp.
+The test is `History.NorDoThoseBesideANeighbourWhoseDateIsAhead` in tests/storage/store/histories_test.cpp.

@@ -17,4 +17,4 @@ The timescale's record says how far the reference can have been set back, and so
 
 0.6.0 leaves no notes, so the upgrade [goes by the timescale's record](upgrade-checks-the-reference-coarsely.md). We first believed notes that had lain through a way back to 0.6.0, which made all that time one outage. A tester found that, and they are now dropped.
 
-**Test.** tests/utc/test_restarts.py, and `test_a_ptp4l_that_has_stopped_is_missed_by_the_next_daemon_too`.
+**Test.** tests/daemon/utc/test_restarts.py, and `test_a_ptp4l_that_has_stopped_is_missed_by_the_next_daemon_too`.

@@ -20,4 +20,4 @@ It now stays apart for as long as it stands at that mark.
 
 **Cost.** SYNCED comes no sooner than it did. A disruption or a handover during the wait undoes as much of the slew as was still to be waited for.
 
-**Tests.** `test_the_next_agent_starts_at_once_though_the_last_died_as_it_published_a_slew_back`, in tests/clock/test_hampered_readers.py, and `AfterALongWait.*`. The page's Spin model was not extended to those two lifts.
+**Tests.** `test_the_next_agent_starts_at_once_though_the_last_died_as_it_published_a_slew_back`, in tests/clock/page/test_hampered_readers.py, and `AfterALongWait.*`. The page's Spin model was not extended to those two lifts.

@@ -10,4 +10,4 @@
 
 **Fix.** The null is not passed on, so the error stays `ENOTSUP`.
 
-**Test.** `test_root_provisions_where_there_are_no_access_lists`, in tests/host/test_lesser_users.py.
+**Test.** `test_root_provisions_where_there_are_no_access_lists`, in tests/daemon/test_lesser_users.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The daemon logs the limit, lists the folder at each tick, and tries for the watch again.
 
-**Tests.** `test_a_daemon_with_no_inotify_still_finds_new_guests`, in tests/host/test_lesser_users.py.
+**Tests.** `test_a_daemon_with_no_inotify_still_finds_new_guests`, in tests/daemon/test_lesser_users.py.

@@ -13,4 +13,4 @@ Two private epochs may each give out the same tick, as UNTRUSTED. So the kept ti
 
 **Cost.** As a member does, an observer that has had the next tick as UNTRUSTED does not get it again on time.
 
-**Test.** `ObserversCycle` in tests/clock/cycle_test.cpp. Its two tests of counts fail without the fix.
+**Test.** `ObserversCycle` in tests/clock/page/cycle_test.cpp. Its two tests of counts fail without the fix.

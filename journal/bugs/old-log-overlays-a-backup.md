@@ -11,4 +11,4 @@ docs/internals/calibration.md says to copy or restore both files. But such a bac
 
 **Fix.** Each sync also reads the main file alone, and merges what it finds. That is safe since every record has a checksum and a merge only adds. It costs one more opening. It also covers a restore of both files, between its two copies.
 
-**Test.** `test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it`, in tests/store/test_state_folders.py, and `ABackupThatIsPutBesideAnotherLogIsMerged` in local_store_test.cpp.
+**Test.** `test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it`, in tests/storage/store/test_state_folders.py, and `ABackupThatIsPutBesideAnotherLogIsMerged` in local_store_test.cpp.

@@ -11,4 +11,4 @@ Nothing compares that model with the new proof.
 
 **Fix.** An agent with other settings withdraws the old bound in its first round, as in [wider-envelope-ignored.md](wider-envelope-ignored.md). So no model outlives the evidence that checks it.
 
-**Test.** `test_exchanges_end_a_wrong_line_after_a_restart` in tests/clock/test_faults_together.py.
+**Test.** `test_exchanges_end_a_wrong_line_after_a_restart` in tests/clock/page/test_faults_together.py.

@@ -12,5 +12,5 @@ That left guests whose next dropout was not among the log's last 16, or not in i
 So the roll call also names the inode of the file `timescale`, which each daemon of any release makes afresh. A daemon that finds another one there clears the roll.
 That [brought a bug of its own](killed-start-clears-the-roll-call.md).
 
-**Tests.** `test_a_reboot_that_an_earlier_release_logged_is_not_logged_again`, in tests/cli/test_gaps_in_the_record.py.
+**Tests.** `test_a_reboot_that_an_earlier_release_logged_is_not_logged_again`, in tests/tools/cli/test_gaps_in_the_record.py.
 The check of the inode and its test have gone, with the rest of the way back to 0.4.0. A daemon of 0.5.0 keeps the roll itself.

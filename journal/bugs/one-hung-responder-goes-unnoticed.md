@@ -14,4 +14,4 @@ The daemon looked at the sum of the four heartbeats.
 
 It falls silent once any responder has stood for 2 s and 8 looks, and systemd restarts it. A responder that is only starved is moved to a working core after 200 ms, as before. Until then it can still hold up UTC, whose bound grows meanwhile.
 
-The test is tests/host/test_hung_responder.py.
+The test is tests/daemon/test_hung_responder.py.

@@ -14,7 +14,7 @@ We first thought of restarting the median from the soonest wake-up ever. On a ma
 **Cost.** A thread whose wake-ups really are too late for its waits has three late returns every 50 ms, where it had one or none.
 A wait of under 45 µs still never sleeps, since a third of it is less than a sleep costs. The manual now gives that figure.
 
-**Tests.** `WakeUps.OneLateWakeUpDecidesNothing` and `WakeUps.AThreadThatHasOnlyWokenLateStillTriesAgain`, in tests/clock/wait_test.cpp.
+**Tests.** `WakeUps.OneLateWakeUpDecidesNothing` and `WakeUps.AThreadThatHasOnlyWokenLateStillTriesAgain`, in tests/clock/page/wait_test.cpp.
 An older test demanded that a thread which had never woken soon enough should not try again. That is the bug, so the second of these replaces that assertion.
 
 **The test failed again,** with 180 sleeps of 400, and this time it was wrong. It ran on the machine's own timer, and asked for over 200.

@@ -16,4 +16,4 @@ The queue is short, and is fetched in batches and sorted by user. Users take tur
 
 Fetching 32 connections every 4 ms let a flood keep the agent 25% busy, which failed the test of that. Now a full batch of 16 is followed by 12 ms of rest.
 
-The tests are in tests/control/test_sockets.py.
+The tests are in tests/common/control/test_sockets.py.

@@ -24,6 +24,6 @@ The page and the region then look the same, if the counter may have jumped. An a
 | The daemon says that the reference did not step | It now does, in its [account](late-seen-alarm-leaves-a-lead.md), which changes nothing here. It was down at the alarm, and the paused agent cannot hear it. Readers could, but a loaded library of 0.4.0 would stand 1 s above the others |
 | The clock stands still until its lead is down to 1.2 s | A clock that is ahead is promised to run at half speed or more. It would stop for 0.5 s to be SYNCED 0.5 s sooner |
 
-**Test.** `Alarms.AHeldOneLateInAnOutageLeavesALeadThatIsPaidBackInTime`, in tests/clock/alarms_test.cpp, is expected to fail. `Alarms.AStepBackUnderAHeldOneLateInAnOutageKeepsOrderAtAMarker` is the other history.
+**Test.** `Alarms.AHeldOneLateInAnOutageLeavesALeadThatIsPaidBackInTime`, in tests/clock/page/alarms_test.cpp, is expected to fail. `Alarms.AStepBackUnderAHeldOneLateInAnOutageKeepsOrderAtAMarker` is the other history.
 
 **Closed by the ceiling.** A marker now holds the clock at the [ceiling](../ceiling.md), or a quantum above its date. No tie is kept, so nothing can age into a lead. What is said above describes the page before it, and the tests that remain no longer have a mark.

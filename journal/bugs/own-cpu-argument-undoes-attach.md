@@ -17,4 +17,4 @@ A `-cpu` that has `invtsc` and a frequency itself passes, so those guests have a
 
 An `<emulator>` that is a script can still change anything, unseen.
 
-**Tests.** `Attachment.RefusesArgumentsThatUndoWhatItAdds`, `Hook.VouchesForNoGuestWhoseOwnArgumentsUndoItsTsc` and `Hook.VouchesForAGuestWhoseOwnArgumentsKeepItsTsc`, in tests/vm.
+**Tests.** `Attachment.RefusesArgumentsThatUndoWhatItAdds`, `Hook.VouchesForNoGuestWhoseOwnArgumentsUndoItsTsc` and `Hook.VouchesForAGuestWhoseOwnArgumentsKeepItsTsc`, in tests/hypervisor.

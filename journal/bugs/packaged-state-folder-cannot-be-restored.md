@@ -12,6 +12,6 @@ In an emulated VM with the shipped unit, `mv /var/lib/cotime /var/old; cp -a bac
 
 ## Fix
 
-When `$STATE_DIRECTORY` was writable, and is now gone or another inode in a read-only tree, the program stops and systemd starts it again (src/store/state_mount.cpp). [A folder that the setting `state` names](moved-state-folder-cannot-be-restored.md) is watched too. Letting the units write all of /var/lib would have cost the sandbox.
+When `$STATE_DIRECTORY` was writable, and is now gone or another inode in a read-only tree, the program stops and systemd starts it again (src/storage/store/state_mount.cpp). [A folder that the setting `state` names](moved-state-folder-cannot-be-restored.md) is watched too. Letting the units write all of /var/lib would have cost the sandbox.
 
-The tests are in tests/store/test_ailing_disks.py, with mounts like systemd's, and tests/packaging/test_unit_bugs.py.
+The tests are in tests/storage/store/test_ailing_disks.py, with mounts like systemd's, and tests/packaging/test_unit_bugs.py.

@@ -16,4 +16,4 @@ Whether the live run met just this is not known.
 
 **Fix.** A value that the agent has taken from the path no longer counts as stored.
 
-**Test.** `ADelayThatPassesSoonAfterABootLeavesTheAsymmetryAsItWas`, in tests/sync/stored_values_test.cpp. Without the fix, all 20 of its runs on a shared oscillator store between -189 and 339 ns.
+**Test.** `ADelayThatPassesSoonAfterABootLeavesTheAsymmetryAsItWas`, in tests/servo/sync/stored_values_test.cpp. Without the fix, all 20 of its runs on a shared oscillator store between -189 and 339 ns.

@@ -12,8 +12,8 @@ Two guests that are processes had one state folder, as they do by default. One w
 
 ## Fix
 
-A store that finds the database held for 2 s, by either lock, flushes what it knows to a deposit: a file of its own that is written once (src/store/deposits.h). Every read of the folder includes the deposits, and whoever next has the database merges, flushes and deletes them. An agent that starts meanwhile reads the database without locks.
+A store that finds the database held for 2 s, by either lock, flushes what it knows to a deposit: a file of its own that is written once (src/storage/store/deposits.h). Every read of the folder includes the deposits, and whoever next has the database merges, flushes and deletes them. An agent that starts meanwhile reads the database without locks.
 
 A database for each guest was weighed and not built. Earlier releases would find none of its records on the way back, where they now miss only a deposit that is still waiting, and take that record from the host's copy.
 
-The test is `test_a_guest_that_is_paused_in_a_save_holds_up_no_other` in tests/store/test_state_folders.py.
+The test is `test_a_guest_that_is_paused_in_a_save_holds_up_no_other` in tests/storage/store/test_state_folders.py.

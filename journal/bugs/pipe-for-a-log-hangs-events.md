@@ -8,4 +8,4 @@
 
 **Fix.** Only a plain file is read, and no link at the log's name is followed. A file of over 64 MiB is refused; the programs write at most 512 KiB to one.
 
-**Test.** `test_events_waits_for_no_pipe`, in tests/host/test_lesser_users.py.
+**Test.** `test_events_waits_for_no_pipe`, in tests/daemon/test_lesser_users.py.

@@ -19,4 +19,7 @@
 
 A false all-clear is worse than a refusal, so that was undone. A region that is open to all would show each guest of a host the others' exchanges.
 
+**Why no fix is sound.** Such a user can see no marker until an agent lends the region, so its handle could have no bound. It can write nothing either, so the next agent has the same files whether or not it read.
+An opening that succeeds therefore gives the program no usable time, and makes the audit false or always unknown. A refusal gives it the same news, and `-ENODEV` says to try again.
+
 **Tests.** `Membership.SuchAUsersCommandStillGetsTheTimeWithNoBound`, and `Membership.AUserWhoLacksOnlyTheAgentIsToldSo`, in which the opening is expected to fail.

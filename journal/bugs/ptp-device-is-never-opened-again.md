@@ -9,4 +9,4 @@
 **Fix.** While the reference is unreadable, the main thread lets go of the device and opens its path again. The new descriptor takes the old one's number, so the responders' clock id stays valid and they need no lock.
 The alarm already stands, and the usual comparison decides whether the device's time begins a new timescale. The fix was tried on the stand-in, and not on an emulated card.
 
-**Test.** `test_the_daemon_serves_a_device_that_has_come_back`, in tests/host/test_removed_device.py.
+**Test.** `test_the_daemon_serves_a_device_that_has_come_back`, in tests/daemon/test_removed_device.py.

@@ -14,4 +14,4 @@ A reader of that fix saw that such a port's first Sync still counted, and gave `
 
 **Where else.** A port reaches SLAVE only through offsets.
 
-**Test.** `test_one_that_gets_no_path_delay_is_lost_whatever_chronyd_follows` in tests/utc/test_ptp4l.py.
+**Test.** `test_one_that_gets_no_path_delay_is_lost_whatever_chronyd_follows` in tests/daemon/utc/test_ptp4l.py.

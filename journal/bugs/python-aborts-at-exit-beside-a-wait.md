@@ -11,4 +11,7 @@ The wait now has a `Verdict` on its stack. Its destructor frees two tuples witho
 
 **Fix.** `unlocked` catches that unwinding and leaves the thread asleep, as Python 3.14 itself does. That also covers the buffers which the `*_into` methods borrow.
 
-**Test.** `test_a_program_may_end_while_a_daemon_thread_waits`, in tests/python/test_exit.py.
+**Test.** `test_a_program_may_end_while_a_daemon_thread_waits`, in tests/library/python/test_exit.py.
+
+**One crash since is not traced.** In a full run of the tests, that program died once of `SIGBUS`, with Python 3.11.2 and `Cycle.wait`. It did not come again in 6,735 runs on crowded cores.
+The binding touches no Python object while it has given the interpreter up. We suspect the interpreter's own use of a freed thread state, but have no core file to show it.

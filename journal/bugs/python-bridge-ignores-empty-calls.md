@@ -8,4 +8,4 @@
 
 **Fix.** It makes the call for a bridge. The other array calls have no such effect.
 
-**Test.** `test_a_bridge_takes_a_pair_in_a_call_with_no_stamps`, in tests/clock/library/test_loops.py.
+**Test.** `test_a_bridge_takes_a_pair_in_a_call_with_no_stamps`, in tests/library/api/test_loops.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The object keeps a weak pointer through `close`, and `done`, `wait` and `close` all give the tick back through it. Ending the waits under way was the other option, but `close` promises that they go on.
 
-**Test.** `test_a_tick_can_be_given_back_after_another_thread_has_closed_the_cycle`, in tests/clock/library/test_cycle.py.
+**Test.** `test_a_tick_can_be_given_back_after_another_thread_has_closed_the_cycle`, in tests/library/api/test_cycle.py.

@@ -11,4 +11,4 @@ Of those, 57 took longer than the tolerance of 0.1 ms, and the worst firing was 
 
 A plain tuple needs no iterator, but would lose the fields' names.
 
-**Test.** `test_unpacking_the_result_sets_off_no_garbage_collection`, in tests/clock/library/test_verdicts.py.
+**Test.** `test_unpacking_the_result_sets_off_no_garbage_collection`, in tests/library/api/test_verdicts.py.

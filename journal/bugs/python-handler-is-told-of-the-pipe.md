@@ -20,4 +20,4 @@ If the program later puts that number back, it has no wake-up descriptor until i
 **Why the rest stays.** Python has one slot. While the program's descriptor is in it, a signal that another thread takes is unheard, and only running the handlers shows that one came.
 So either they run once with our pipe in place, or the wait must come up at intervals to look. Each look needs the interpreter's lock, which a busy thread keeps for 5 ms, so any wait could then be that late.
 
-**Test.** `test_an_early_handler_is_told_of_the_programs_own_wake_up_descriptor`, in tests/clock/library/test_early_signal.py, is expected to fail. `test_the_next_wait_mends_a_descriptor_that_such_a_handler_has_put_back` shows the fix.
+**Test.** `test_an_early_handler_is_told_of_the_programs_own_wake_up_descriptor`, in tests/library/api/test_early_signal.py, is expected to fail. `test_the_next_wait_mends_a_descriptor_that_such_a_handler_has_put_back` shows the fix.

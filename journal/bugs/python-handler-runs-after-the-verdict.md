@@ -14,4 +14,4 @@ Returning INTERRUPTED instead would lose a tick to a handler of a few microsecon
 
 **Cost.** One call of `PyErr_CheckSignals` after the deadline.
 
-**Tests.** `test_a_signal_that_is_too_late_to_end_the_wait_is_handled_before_the_verdict` and `test_a_handler_that_raises_leaves_no_tick_held`, in tests/clock/library/test_verdicts.py.
+**Tests.** `test_a_signal_that_is_too_late_to_end_the_wait_is_handled_before_the_verdict` and `test_a_handler_that_raises_leaves_no_tick_held`, in tests/library/api/test_verdicts.py.

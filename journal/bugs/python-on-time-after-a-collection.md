@@ -12,4 +12,4 @@
 - Another thread could find a half-made tuple through `gc.get_objects`. So the tuples are taken off the collector's list. They hold only numbers and enum members, and can be in no cycle.
 - Advising `gc.disable()` was the other option. It leaves the default wrong.
 
-**Test.** `test_no_garbage_collection_comes_between_the_verdict_and_the_caller`, in tests/clock/library/test_cycle.py. It sets the threshold to 1, and compares the time of the last collection with the verdict's.
+**Test.** `test_no_garbage_collection_comes_between_the_verdict_and_the_caller`, in tests/library/api/test_cycle.py. It sets the threshold to 1, and compares the time of the last collection with the verdict's.

@@ -8,4 +8,4 @@
 
 **Fix.** They are made by `tuple.__new__`, which knows the layout. Setting the one field under a version check would be quicker, by two short-lived tuples for each value, but would break again at the next change of layout.
 
-**Test.** tests/python/test_newest.py builds the binding for Python 3.14, and compares the hash of each kind of value with a copy's.
+**Test.** tests/library/python/test_newest.py builds the binding for Python 3.14, and compares the hash of each kind of value with a copy's.

@@ -13,4 +13,4 @@ If the main thread preempts it between the two, the number is closed and given t
 **Fix.** Keep one pipe for the life of the process, and never close it. A late byte then stays in the pipe, and the next wait passes it on.
 A program that closes every descriptor could then give our numbers to its files, so each wait first checks that both ends are still that pipe.
 
-**Test.** `test_a_wait_lets_no_signal_write_into_a_file` and the last test in tests/python/test_signals.py.
+**Test.** `test_a_wait_lets_no_signal_write_into_a_file` and the last test in tests/library/python/test_signals.py.

@@ -22,4 +22,4 @@ The first version made a pipe for each wait, and was broken twice within ten min
 
 **Cost.** A program that had never started a thread paid nothing, until [a later fix](python-wait-misses-an-early-signal.md). In the others a wait of the main thread makes about ten more system calls, three of them after the deadline, and the program keeps two more descriptors. Python cannot tell us its `warn_on_full_buffer`, so that goes back to its default.
 
-**Test.** tests/python/test_signals.py. One test sends 4,000 signals to the process. The other sends one to the second thread itself, and so fails every time without the fix.
+**Test.** tests/library/python/test_signals.py. One test sends 4,000 signals to the process. The other sends one to the second thread itself, and so fails every time without the fix.

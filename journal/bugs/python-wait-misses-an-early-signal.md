@@ -34,4 +34,4 @@ A handler that only sets a flag gains nothing. Its signal looks like one that ca
 **Cost.** A program with one thread now pays what the others did: two descriptors, and about a dozen system calls for each wait. Its median wait of 0.5 ms ended 4.2 µs late, where it was 0.3 µs.
 If a handler runs in those microseconds and calls `set_wakeup_fd`, it is told that our pipe was there. A program that puts that number back after the wait is left with no descriptor of its own.
 
-**Tests.** tests/clock/library/test_early_signal.py.
+**Tests.** tests/library/api/test_early_signal.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The agent's status gives the serial of the daemon's last write. Each daemon counts from 0, so the tool takes a fall for a loss. It also compares the agent's process id, as it does its id on the host.
 
-**Test.** `test_so_does_a_daemon_that_is_back_at_once_when_the_tool_runs_in_the_guest` in tests/qualify/test_verdicts.py.
+**Test.** `test_so_does_a_daemon_that_is_back_at_once_when_the_tool_runs_in_the_guest` in tests/tools/qualify/test_verdicts.py.

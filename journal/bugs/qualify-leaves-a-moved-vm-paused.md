@@ -8,7 +8,7 @@ Found by the tester of the operator's tools, on the programs with the pausing pr
 
 ## Cause
 
-libvirt carries the paused state into the saved image and to the other host. `VmPauser::resume` (src/cli/qualify_command.cpp) takes a VM that is shut off or gone for one that needs nothing, and returns without a word.
+libvirt carries the paused state into the saved image and to the other host. `VmPauser::resume` (src/tools/cli/qualify_command.cpp) takes a VM that is shut off or gone for one that needs nothing, and returns without a word.
 
 ## Fix
 

@@ -11,4 +11,4 @@ A count of rounds would blame a command that takes a moment to act.
 
 **Where else.** `--vm` takes the same path.
 
-**Test.** `test_a_command_that_pauses_nothing_does_not_pass`, in tests/qualify/test_pause.py.
+**Test.** `test_a_command_that_pauses_nothing_does_not_pass`, in tests/tools/qualify/test_pause.py.

@@ -16,6 +16,6 @@ A guest that was not SYNCED again after the tool's pause could pass too, and no 
 
 That tester also noted that the tool runs on CPUs outside its affinity. That is [meant](qualify-skips-isolated-cores.md), and the guide says so. A cpuset does keep it off.
 
-**Tests.** Those in tests/qualify/test_verdicts.py, and `ALookThatWaitedFailsOnlyIfTheAgentMissedItsRoundsMeanwhile`.
+**Tests.** Those in tests/tools/qualify/test_verdicts.py, and `ALookThatWaitedFailsOnlyIfTheAgentMissedItsRoundsMeanwhile`.
 
 **Cost.** A host that keeps either program from a CPU for over 0.4 s fails, where it got a warning.

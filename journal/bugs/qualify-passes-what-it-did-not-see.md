@@ -16,10 +16,10 @@ The manual promises a failure for a round that is 0.4 s late or unserved, or a w
 
 ## Cause
 
-`GuestWatch::add` (src/qualify/guest_watch.cpp) counts a look that is not SYNCED only after one that was. It also takes the pairing from before the watch into its line. `judge_fitness` takes the doctor's link `scheduling`, which is "unknown" without an agent or a daemon, and drops the doctor's broken links if the clock has stayed SYNCED.
+`GuestWatch::add` (src/tools/qualify/guest_watch.cpp) counts a look that is not SYNCED only after one that was. It also takes the pairing from before the watch into its line. `judge_fitness` takes the doctor's link `scheduling`, which is "unknown" without an agent or a daemon, and drops the doctor's broken links if the clock has stayed SYNCED.
 
 ## Fix
 
 The watch begins when the guest is SYNCED, or after 3 s. From then on every look that is not SYNCED fails the check `clock`. So does an agent or a daemon that the doctor finds broken at the end, since the guest was then SYNCED only on its margin.
 
-The first two tests of tests/qualify/test_verdicts.py show it.
+The first two tests of tests/tools/qualify/test_verdicts.py show it.

@@ -8,10 +8,10 @@ With /sys/bus hidden, as in a chroot or a container, the check `cpus` said "ok: 
 
 ## Cause
 
-`online_cpus` (src/platform/cpu_history.cpp) returns an empty list if it cannot read /sys/bus/cpu/devices, and `measure_cpus` takes that for a machine with one CPU.
+`online_cpus` (src/common/platform/cpu_history.cpp) returns an empty list if it cannot read /sys/bus/cpu/devices, and `measure_cpus` takes that for a machine with one CPU.
 
 ## Fix
 
 With no list, the inherited cores are compared, and the check gives a warning. That also keeps the pass from being recorded.
 
-The test is `test_cpus_that_cannot_be_listed_are_not_taken_for_one`, in tests/qualify/test_verdicts.py.
+The test is `test_cpus_that_cannot_be_listed_are_not_taken_for_one`, in tests/tools/qualify/test_verdicts.py.

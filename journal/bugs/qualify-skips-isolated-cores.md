@@ -8,4 +8,4 @@
 
 **Fix.** It compares every CPU that is online. One that a cpuset forbids, or that is too busy, gives a warning and keeps the pass from being recorded. Its threads are ordinary ones, and are fetched back from a CPU that a real-time task fills.
 
-**Test.** `test_cpus_that_the_shell_may_not_use_are_compared_too`, in tests/qualify/test_qualify.py, and `ACpuThatWasNotComparedKeepsThePassAway`.
+**Test.** `test_cpus_that_the_shell_may_not_use_are_compared_too`, in tests/tools/qualify/test_qualify.py, and `ACpuThatWasNotComparedKeepsThePassAway`.

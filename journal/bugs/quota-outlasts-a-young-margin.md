@@ -14,4 +14,4 @@ Each of those came within 0.35 s of entering SYNCED after a boot or a pause.
 **Fixed.** A guest that is kept waiting at all, or was before a pause, now enters only with 400 ms and half its longest gap. [The trials](../crowds.md#the-margin-to-enter-with) have the rules that lost.
 A guest that shows no sign of a busy host before its first long stop still enters with 200 ms. We did not see that in any trace of a quota. The dropout itself never came again, with the old rule or the new, so the evidence is the margins and virtual time.
 
-**Tests.** `Entering.*`, in tests/sync/gaps_test.cpp; two of them fail with the old rule. The quota cases of tests/sim/live/test_full_hosts_long.py run it live.
+**Tests.** `Entering.*`, in tests/servo/sync/gaps_test.cpp; two of them fail with the old rule. The quota cases of tests/sim/live/test_full_hosts_long.py run it live.

@@ -8,4 +8,4 @@
 
 **Fix.** The agent compares the host's limit with the one in its evidence, and starts afresh if they differ. A daemon that starts with a higher limit raises an alarm, for readers that have no agent.
 
-**Test.** `Assumptions.ASteeringLimitThatRoseWhileNoAgentRanCounts`, in tests/sync/assumptions_test.cpp.
+**Test.** `Assumptions.ASteeringLimitThatRoseWhileNoAgentRanCounts`, in tests/servo/sync/assumptions_test.cpp.

@@ -8,4 +8,4 @@
 
 **Fix.** Where the files may only be read, the database and its log are read each alone, as they already were to find restored backups. A copy that could not be read is called unreadable.
 
-**Test.** tests/store/test_read_only.py.
+**Test.** tests/storage/store/test_read_only.py.

@@ -14,5 +14,5 @@
 | Trust the publication's timer to limit how late the head moved | Order would rest on a timer, which a real-time kernel may run late |
 | Stand in a private epoch | Chosen. It is the same wait, made without holding the thread |
 
-**Test.** `test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back`, in tests/clock/test_hampered_readers.py. It writes the head that such a death leaves.
+**Test.** `test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back`, in tests/clock/page/test_hampered_readers.py. It writes the head that such a death leaves.
 `LongWait.AHandleGivesUpAndStandsAboveTheOldModelInAPrivateEpoch` checks the readings.

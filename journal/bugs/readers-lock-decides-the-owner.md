@@ -8,4 +8,4 @@
 
 **Fix.** The owner still locks the file itself, where earlier releases look. If only readers are in the way, it locks a private file beside it. Each claimant locks one of the two and then looks at the other.
 
-**Tests.** `test_a_readers_lock_keeps_no_daemon_out_and_lets_no_second_one_in` and `test_a_readers_lock_lets_no_second_agent_in`, in tests/host/test_marking.py.
+**Tests.** `test_a_readers_lock_keeps_no_daemon_out_and_lets_no_second_one_in` and `test_a_readers_lock_lets_no_second_agent_in`, in tests/daemon/test_marking.py.

@@ -8,7 +8,7 @@ The daemon was stopped, a SYNCED guest was rebooted or its region removed, and t
 
 ## Cause
 
-Both causes come from `last_synced_`, which is only in the daemon's memory (src/monitor/incident_watch.cpp). A new watch starts from the logged incidents, and the log does not say that a guest was present, or in which boot. A guest with no region gets no watch at all (src/host/event_log.cpp).
+Both causes come from `last_synced_`, which is only in the daemon's memory (src/monitor/incident_watch.cpp). A new watch starts from the logged incidents, and the log does not say that a guest was present, or in which boot. A guest with no region gets no watch at all (src/daemon/event_log.cpp).
 
 ## Fix
 
@@ -18,4 +18,4 @@ The file's own date is the time of the look, since a write would make the daemon
 A line in the log for each boot would have needed no file. But after a crash it would date the stop days too early, and a line a second would push the dropouts out of the log.
 If the host itself reboots with the daemon down, the list goes with it, and those stops are still not logged.
 
-The test is in tests/cli/test_operator_bugs.py.
+The test is in tests/tools/cli/test_operator_bugs.py.

@@ -9,4 +9,4 @@ docs/reference/cli.md says that a line starts at the last moment known to be SYN
 
 **Fix.** The line starts at the last report, not at the last look. If the daemon is restarted during the reboot too, it starts at that daemon's last look, since the roll call has one date for all.
 
-**Test.** `test_the_line_for_a_reboot_covers_the_time_without_a_clock`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_the_line_for_a_reboot_covers_the_time_without_a_clock`, in tests/tools/cli/test_gaps_in_the_record.py.

@@ -14,6 +14,6 @@ Each guest then made and deleted fifty files in the one folder, and only its sle
 | two groups of 30 among 120, on 4 cores | 61; 159 | 1.48; 0.91 | 0; 0 |
 | 120 among 130, on 4 cores | 134; 151 | 1.80; 1.39 | 70; 0 |
 
-The full scenario then held, with a median of 0.99 s and a worst of 1.78 s, though others were using the same cores. A guest whose region is held still starts 0.5 s late.
+The full scenario then held, with a median of 0.99 s and a worst of 1.78 s, though others were using the same cores. A guest whose region is held still starts 0.5 s late, [unless it has rebooted](../crowd-that-reboots.md).
 
 **Tests.** `Inquiry.IsSeldomRepeatedWhileARegionIsHeld`, and tests/sim/live/test_churn.py, which no longer excuses a late boot.

@@ -8,4 +8,4 @@
 
 **Fix.** It does.
 
-**Test.** `Cycle.RevivesNoTickThatItHasCalledUntrusted`, in tests/clock/cycle_test.cpp.
+**Test.** `Cycle.RevivesNoTickThatItHasCalledUntrusted`, in tests/clock/page/cycle_test.cpp.

@@ -14,4 +14,4 @@ A receipt carried one record, the newest from any host, and nothing repaired dis
 
 Offers and receipts also carry the newest record that was measured on the present host, and both disks merge it.
 
-The test is `History.TheRecordForThisHostIsRepairedFromEitherDisk` in tests/store/histories_test.cpp.
+The test is `History.TheRecordForThisHostIsRepairedFromEitherDisk` in tests/storage/store/histories_test.cpp.

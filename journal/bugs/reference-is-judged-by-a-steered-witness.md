@@ -8,4 +8,4 @@
 
 **Fix.** For a device, the steering is taken out of the witness. At first that changed the meaning of the stored record, so an upgrade began a new epoch, as a second tester found. The record is now as it was, with the steering beside it. The disk's copy is renewed after each 250 ms of movement, and every ten minutes.
 
-**Test.** tests/utc/test_steered_references.py.
+**Test.** tests/daemon/utc/test_steered_references.py.

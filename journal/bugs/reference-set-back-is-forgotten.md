@@ -17,4 +17,4 @@ In an outage the reference goes on, and guests go on giving bounded readings. An
 That is done only for a reference that can be set. For `raw`, a rise can only be a step of the system clock. The other option, a second with no bound after every start of the daemon, would not cover a larger step.
 If both the daemon and the region are lost after the step, [the timescale's record tells the next daemon](new-daemon-has-no-evidence.md).
 
-**Test.** `Reference.SetBackLeavesNoWrongBoundAfterAnOutageOrInANewRegion`, in tests/utc/steering_test.cpp, and `test_a_stretch_that_came_twice_has_no_bound_though_daemon_and_region_are_lost` in tests/utc/test_restarts.py.
+**Test.** `Reference.SetBackLeavesNoWrongBoundAfterAnOutageOrInANewRegion`, in tests/daemon/utc/steering_test.cpp, and `test_a_stretch_that_came_twice_has_no_bound_though_daemon_and_region_are_lost` in tests/daemon/utc/test_restarts.py.

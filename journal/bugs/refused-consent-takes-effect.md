@@ -14,4 +14,4 @@ By the code, `start_new_epoch` has the same mistake when only the timing thread 
 **Fix.** The command first asks the agent for its status, and exits 2 if that fails, with no consent sent. Silence after the consent has been sent is exit code 3.
 An agent whose timing thread hangs takes the flag back before it refuses. Dropping a request whose client has hung up was not built: the agent may be stopped just after that check, and 0.4.0's agent would not make it.
 
-**Test.** `test_a_consent_that_is_said_not_to_stand_sets_no_clock_back`, in tests/clock/test_faults_together.py.
+**Test.** `test_a_consent_that_is_said_not_to_stand_sets_no_clock_back`, in tests/clock/page/test_faults_together.py.

@@ -13,4 +13,4 @@ The host's log said `guest_stopped`, planned. All of the guest's series ended an
 
 **Option that lost.** Counting a shortfall of the daemon. That is only a warning, names no guest, and would leave the wrong line in the log.
 
-**Test.** `test_a_region_that_the_daemon_refuses_is_no_shutdown`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_a_region_that_the_daemon_refuses_is_no_shutdown`, in tests/tools/cli/test_gaps_in_the_record.py.

@@ -23,4 +23,15 @@ Under an agent that is not root, the guest is unknown until it boots or `PATH.ol
 - Its region was deleted while no daemon ran. No name or descriptor then leads to any of its old files, and the agent cannot read root's processes. So an idle application of root's and no application leave the same traces, and one of them forbids good.
 - Its region was kept, and the daemon was held up for over 1.5 s. A lease says only whether there is another opener, and the daemon is one. Once the agent has the region, it is another. A longer wait would break the promise of 3 s.
 
-**Tests.** Those that use `Relaunched`, in tests/events/test_old_handles.py, and `test_roots_agent_does_not_wait_for_its_search_once_the_daemon_knows`. The two cases that are left are expected to fail.
+**Tried** for the second: an agent that gets no answer [takes a new region](../../experiments/witnesses/new-region.patch), so that the daemon can still ask about the old one later. Each case was run three times, beside a stopped daemon, and gave the same answer each time.
+
+| the old region | as it is | duly removed | only deleted |
+|---|---|---|---|
+| nobody has it | unknown | good | good |
+| it is held | unknown | **good, which is false** | unknown |
+| it is held, and the state folder is lost | unknown | **good, which is false** | **good, which is false** |
+
+The region's claim is the one witness of this boot that needs no disk, and a new region lacks it. To ask the state folder first would put a disk that may hang before the clock's start, and to copy the claim would need a new mechanism for handing a region over.
+It would also delete, on a guess, the file through which a marker reaches any application that is left. An unknown that the operator can end is better than either, so this stays as a limit.
+
+**Tests.** Those that use `Relaunched`, in tests/storage/events/test_old_handles.py, and `test_roots_agent_does_not_wait_for_its_search_once_the_daemon_knows`. The two cases that are left are expected to fail. They assert that the cause is `old_page`, and that deleting `PATH.old-*` ends it. `test_a_relaunch_beside_a_late_daemon_is_not_good_while_the_region_is_held` has the controls.

@@ -14,4 +14,4 @@ Two simpler rules were not taken. To log every change of region as a stop would 
 
 A launch whose agent reports within about a second is still logged as `guest_rebooted`, which is true of it. A region that is cut short and made whole again unseen is blank too, so it passes for a stop until its agent reports.
 
-**Tests.** `AGuestWhoseNextRegionStaysBlankHasStopped`, `ANewDaemonLogsARelaunchBeforeAnyAgentReports` and `ARegionThatHasJustBeenCutShortIsNoStop`, in tests/events/watch_test.cpp.
+**Tests.** `AGuestWhoseNextRegionStaysBlankHasStopped`, `ANewDaemonLogsARelaunchBeforeAnyAgentReports` and `ARegionThatHasJustBeenCutShortIsNoStop`, in tests/storage/events/watch_test.cpp.

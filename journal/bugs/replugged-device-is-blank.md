@@ -20,4 +20,4 @@ At first that was an empty file of root's. The tester of the fix found that `cot
 | A link through `/proc/self/task/PID`, which only that QEMU can follow | Weighed, and not built. Its target needs a name that AppArmor lets this QEMU open, and so every other |
 | The daemon adopts the blank file | Weighed, and not built. The file is QEMU's, and only root can see whose QEMU made it. That needs a service of root's that acts on names which anybody can make in /dev/shm |
 
-**Tests.** tests/packaging/test_replugging.py. With no namespace, `Hook.AnIvshmemDeviceThatIsPluggedInAgainFindsItsRegion` is expected to fail, in tests/vm/hook_test.cpp. `test_vms_notices_a_device_that_was_plugged_in_again` is in tests/packaging/test_libvirt.py.
+**Tests.** tests/packaging/test_replugging.py. With no namespace, `Hook.AnIvshmemDeviceThatIsPluggedInAgainFindsItsRegion` is expected to fail, in tests/hypervisor/hook_test.cpp. `test_vms_notices_a_device_that_was_plugged_in_again` is in tests/packaging/test_libvirt.py.

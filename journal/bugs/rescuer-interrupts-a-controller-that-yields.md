@@ -6,7 +6,7 @@
 
 **Cause.** The wait for a gap shrank with the margin.
 
-**Fix.** It is 10 ms again, whatever the margin. It is cut to 1 ms only while one turn follows close on another. Rounds that are far apart each wait in full, since they could otherwise miss every gap of a controller that has overrun once.
+**Fix.** It is 10 ms again, whatever the margin, though on [the shortest](shortest-margins-wait-for-a-gap.md) the slack now counts as 1 ms of that. It is cut to 1 ms only while one turn follows close on another. Rounds that are far apart each wait in full, since they could otherwise miss every gap of a controller that has overrun once.
 
 A margin of 17 ms has room for that wait only once, so two mistakes that the short wait had hidden are mended too:
 
@@ -18,6 +18,6 @@ So the wait is a full one again after every eight short ones, and such interrupt
 
 **Where else we looked.** The daemon's calls do not depend on a margin.
 
-**Tests.** `Rescue.WaitsForAControllersGapHoweverShortTheMargin`, `Rescue.WaitsForAGapAgainAfterARest` and `Rescue.WaitsForAGapAgainFromTimeToTime`. `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms` showed the two mistakes, though not in every run.
+**Tests.** `RescuePolicy.WaitsForAControllersGapHoweverShortTheMargin`, `RescuePolicy.WaitsForAGapAgainAfterARest` and `RescuePolicy.WaitsForAGapAgainFromTimeToTime`. `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms` showed the two mistakes, though not in every run.
 
 **Cost.** [The shortest margins lapse](shortest-margins-wait-for-a-gap.md) during the wait. Beside a controller that never yields, one round in every 0.4 s is 10 ms late.

@@ -13,7 +13,7 @@ A first fix stopped at 10 ms for each wait. That mended 5 ppm, but at 10 ppm gue
 **A wrong guess.** With a margin of 17 ms, guests still dropped out every few seconds, and we suspected the kernel's fair server. But guests on three cores dropped out at the same moments: other tasks held the daemon up.
 With a real-time daemon there was no dropout in 60 s.
 
-**Tests.** `Rescue.ComesSoonerForAShortMargin`, `Rescue.KeepsRoundsOnTimeOnceItHasFoundAControllerThatNeverYields` and `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms`.
+**Tests.** `RescuePolicy.ARoundComesWithinTheMarginWheneverAControllerStopsYielding`, `RescuePolicy.KeepsRoundsOnTimeOnceItHasFoundAControllerThatNeverYields` and `test_a_sampler_that_never_yields_stays_synced_on_a_margin_of_20_ms`.
 The last asks for seven clean seconds. Any dropout fails it, unless a witness at the highest priority was held up for long enough to cost a round while that margin ran out. Our hypervisor, when it is busy, stops a core for 20 ms every few seconds.
 
 **Cost.** A controller that never yields now gives way to every round. On a default own oscillator it is interrupted 150 times a second and loses 3.3% of its core, where it was 38 to 70 times and 1.1 to 1.6%.

@@ -16,4 +16,4 @@ The main thread no longer touches the disk. Another user's line is read only up 
 
 The rescuer still lends to every thread when one is stuck. A command's thread shares the allocator's locks and the calibration's with the main thread, so leaving it out could leave the main thread stuck for good.
 
-The test is `test_another_users_endless_line_is_cut_off_at_once` in tests/control/test_sockets.py.
+The test is `test_another_users_endless_line_is_cut_off_at_once` in tests/common/control/test_sockets.py.

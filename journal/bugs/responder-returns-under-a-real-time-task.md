@@ -20,4 +20,4 @@ We think that the fair server of Linux 6.12 was still serving that core, after t
 | 0.5.0, 10 runs | 0.23 to 0.48 | 0.23 to 0.49 in eight, and 0.94 in two |
 | with the loan, 12 runs | 0.23 to 0.49 | 0.22 to 0.54 |
 
-**Test.** `test_no_responder_is_trapped_under_a_task_that_never_yields`, in tests/guest/test_scheduling.py, and tests/host/loan_test.cpp.
+**Test.** `test_no_responder_is_trapped_under_a_task_that_never_yields`, in tests/agent/test_scheduling.py, and tests/daemon/loan_test.cpp.

@@ -8,4 +8,4 @@
 
 **Fix.** It waits only if the kernel has a leap flag up, is in a leap's state, or hides its state at a month's end. The calendar alone would not do, since Linux leaps at any midnight that it is told to.
 
-**Test.** `KernelReport.ADaemonWaitsOutADaysLastSecondOnlyIfThatMayComeTwice` in tests/utc/calendar_test.cpp.
+**Test.** `KernelReport.ADaemonWaitsOutADaysLastSecondOnlyIfThatMayComeTwice` in tests/daemon/utc/calendar_test.cpp.

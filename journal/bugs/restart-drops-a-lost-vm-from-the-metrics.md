@@ -6,9 +6,9 @@
 
 **Cause.** The new daemon cannot read other users' processes, so it knows only that some VM's region is lost. That reaches the audit, but no metric. A VM that libvirt launched is known by its launch record.
 
-**Open.** To this daemon, a VM that runs on looks just like [one that has ended](ended-vm-keeps-its-host-unknown.md), and the trial with a lease that is recorded there failed.
-So a series for it would also page for a VM that was shut down, until root runs a command. No other fix was built.
+To this daemon, a VM that runs on looks just like [one that has ended](ended-vm-keeps-its-host-unknown.md), and the trial with a lease that is recorded there failed.
+So a series for it would also page for a VM that was shut down, until root runs a command.
 
-**Left to try.** A series and a warning for the doubt itself.
+**Fix.** The doubt has a series of its own, `cotime_host_lost_vm`, and the alert `CotimeHostLostVm`. It ends once root, or the libvirt hook, finds that nobody has the region.
 
-**Test.** `test_a_vm_whose_region_was_deleted_keeps_its_series_through_a_restart` in tests/host/test_hidden_holders.py. Its case with a daemon that is not root is expected to fail.
+**Test.** `test_a_vm_whose_region_was_deleted_stays_in_the_metrics_through_a_restart` in tests/daemon/test_guests_without_regions.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The agent keeps the consent on the page with what else it leaves its successor, and answers only once it has. If the agent cannot be reached, the command says that no consent stands, and exits 2.
 
-**Tests.** `KeptConsents.OneOutlastsARestartAndTheLossOfEitherFile` in tests/guest/consent_keeper_test.cpp, `test_consent_that_is_given_in_an_outage_takes_effect_after_it` in tests/clock/test_faults_together.py, and `test_new_epoch_without_an_agent_does_not_claim_that_consent_stands` in tests/cli/test_status.py.
+**Tests.** `KeptConsents.OneOutlastsARestartAndTheLossOfEitherFile` in tests/agent/consent_keeper_test.cpp, `test_consent_that_is_given_in_an_outage_takes_effect_after_it` in tests/clock/page/test_faults_together.py, and `test_new_epoch_without_an_agent_does_not_claim_that_consent_stands` in tests/tools/cli/test_status.py.

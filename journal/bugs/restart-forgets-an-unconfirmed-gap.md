@@ -14,4 +14,4 @@ With the first word alone, the next agent would count the whole outage as room f
 
 An agent of 0.4.0 passes both words on unchanged. After a second upgrade, a stale gap can add no more than the time between that agent's last exchange and the next one's first.
 
-**Tests.** `BooksAGapThoughTheAgentRestartsBeforeAnExchangeConfirmsIt` and `BooksNoLeapThoughTheAgentRestartsInTheOutage`, in tests/guest/statistics_test.cpp.
+**Tests.** `BooksAGapThoughTheAgentRestartsBeforeAnExchangeConfirmsIt` and `BooksNoLeapThoughTheAgentRestartsInTheOutage`, in tests/agent/statistics_test.cpp.

@@ -14,4 +14,4 @@
 
 **Cost.** One start in 86,400 leaves UTC and TAI with no bound for up to a second longer, or two in a leap.
 
-**Test.** `InsertedLeap.ARestartOrAnAlarmInItNeverGivesTheSecondMoment` and `RepeatedSecond.GivesTheFirstAfterARestartWithinIt`, in tests/utc/calendar_test.cpp, where another shows the cost. The test of an unset TAI offset began at 23:59:59 by chance, so its leap now comes a second later.
+**Test.** `InsertedLeap.ARestartOrAnAlarmInItNeverGivesTheSecondMoment` and `RepeatedSecond.GivesTheFirstAfterARestartWithinIt`, in tests/daemon/utc/calendar_test.cpp, where another shows the cost. The test of an unset TAI offset began at 23:59:59 by chance, so its leap now comes a second later.

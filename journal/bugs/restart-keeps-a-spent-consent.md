@@ -10,4 +10,4 @@ With the restart 1 s later, it did not.
 **Fix.** By the [one rule for consent](../consent.md#how-long-a-consent-stands): the agent notes that it has taken the word, and which consent the page named then. The publication that sets the clock back names another, so it spends the consent in the same store. A successor only clears the word.
 The command waits until the word is cleared. For an agent of 0.4.0, it clears the word itself once the epoch has changed.
 
-**Tests.** `test_the_hosts_consent_is_spent_though_the_agent_restarts_at_once`, in tests/clock/test_faults_together.py, and `KeptConsents.TheHostsIsSpentThoughTheAgentDiesAsItPublishes`.
+**Tests.** `test_the_hosts_consent_is_spent_though_the_agent_restarts_at_once`, in tests/clock/page/test_faults_together.py, and `KeptConsents.TheHostsIsSpentThoughTheAgentDiesAsItPublishes`.

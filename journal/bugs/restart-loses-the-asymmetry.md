@@ -14,4 +14,4 @@ A resumed agent started its filter from the middle of the proved frequency, gues
 
 It takes frequency and asymmetry from its predecessor's last report in the region, if that is of the page's epoch. The page's layout stays as it is, and a report of 0.4.0 serves too. The values are only the estimate's, so a wrong report cannot narrow a bound.
 
-The tests are in tests/sync/stored_values_test.cpp.
+The tests are in tests/servo/sync/stored_values_test.cpp.

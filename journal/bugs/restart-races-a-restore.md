@@ -14,4 +14,4 @@ Any error of `stat` counted as a folder that was gone, and the restart came at o
 
 Only "no such file" counts. A folder that was moved is waited for, however long. The restart comes once the new folder, or the absence of a deleted one, has lasted 2 s. Whoever deletes the folder and is slower than that needs `cp -aT`, as with a program that is not packaged; the manual gives that command.
 
-The tests are in tests/store/test_ailing_disks.py and tests/packaging/test_unit_bugs.py, which waits 15 s again.
+The tests are in tests/storage/store/test_ailing_disks.py and tests/packaging/test_unit_bugs.py, which waits 15 s again.

@@ -14,4 +14,4 @@ A sync wrote the table from memory alone.
 
 A sync merges the disk with memory, and only adds. See [calibration-order.md](../calibration-order.md).
 
-The test is `History.ARestoreInMidRunKeepsTheBackupsDisplacedRecords` in tests/store/histories_test.cpp.
+The test is `History.ARestoreInMidRunKeepsTheBackupsDisplacedRecords` in tests/storage/store/histories_test.cpp.

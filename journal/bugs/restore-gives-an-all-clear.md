@@ -9,4 +9,4 @@
 **Fix.** The [roll](../no-news.md#the-roll) is restored too, and mends itself only back to the last coming or going. The daemon also notices a log that has changed under it, and adds the line for a guest that has gone.
 Without that line the host would stay unknown for good.
 
-**Tests.** `visit_and_restore`, in tests/events/test_all_clear.py, and `WatchTest.ALogThatLacksItsGuestsLeavingGetsOneLine`.
+**Tests.** `visit_and_restore`, in tests/storage/events/test_all_clear.py, and `WatchTest.ALogThatLacksItsGuestsLeavingGetsOneLine`.

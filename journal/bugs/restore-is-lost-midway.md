@@ -25,4 +25,4 @@ Renaming instead of deleting was weighed: the files would have to be kept for ev
 
 A lease tells nothing on NFS or SMB, or of another user's file unless the program is root. Of those, only another user's empty file is waited for. The manual says to copy under another name there, and rename.
 
-**Tests.** `test_a_backup_that_arrives_slowly_is_merged`, in tests/store/test_state_folders.py, and `ABackupWhoseLogComesFirstIsMerged`, in tests/store/local_store_test.cpp.
+**Tests.** `test_a_backup_that_arrives_slowly_is_merged`, in tests/storage/store/test_state_folders.py, and `ABackupWhoseLogComesFirstIsMerged`, in tests/storage/store/local_store_test.cpp.

@@ -9,7 +9,7 @@ Every command exited 0, but the guest then started from the record before. Copie
 
 **Cause.** `take_turn` asks for a lease only on the database and its log. `find_deposits` takes the empty file for a whole one, and `flush_what_others_wrote` deletes it.
 
-**Fix.** A deposit that is open for writing is not deleted. A store closes its own before it gives it its name: the first try did not, and tests/store/deposit_power.cpp failed.
+**Fix.** A deposit that is open for writing is not deleted. A store closes its own before it gives it its name: the first try did not, and tests/storage/store/deposit_power.cpp failed.
 Such a deposit may still be [read late](restored-deposit-is-read-late.md).
 
-**Test.** `test_a_deposit_that_arrives_slowly_is_kept`, in tests/store/test_state_folders.py.
+**Test.** `test_a_deposit_that_arrives_slowly_is_kept`, in tests/storage/store/test_state_folders.py.

@@ -9,4 +9,4 @@
 **Fix.** The line ends at the boot's first SYNCED, and gets a length only if the daemon watched it until then. Otherwise it has only `ended_by_utc_ns`.
 The drawn test found the like in a guest: an agent was killed before it had logged SYNCED, and all was bad until the next one started.
 
-**Tests.** `WatchTest.ADropoutThatARestoreReopensGetsNoLength`, and the check of bad time in tests/events/test_all_clear.py.
+**Tests.** `WatchTest.ADropoutThatARestoreReopensGetsNoLength`, and the check of bad time in tests/storage/events/test_all_clear.py.

@@ -14,4 +14,4 @@ The agent's newest record was written at every sync, with no look at what it rep
 
 The agent's record goes through the same merge as any other. See [calibration-order.md](../calibration-order.md).
 
-The test is `History.ANewerCopyThatIsRestoredInMidRunWins` in tests/store/histories_test.cpp.
+The test is `History.ANewerCopyThatIsRestoredInMidRunWins` in tests/storage/store/histories_test.cpp.

@@ -12,4 +12,4 @@ A guest with an empty disk booted 4 s later. It showed, and started from, the re
 **Fix.** It also compares each deposit's inode, size and date. That costs a listing of the folder at each look, on the disk's own thread.
 Two other rules were weighed. The folder's own date misses a deposit that grows, and the store's work changes it too. Being stale while any deposit exists would never rest beside one that cannot be deleted.
 
-**Tests.** `LocalStoreTest.IsStaleOnceADepositComesOrGrows`, and `test_a_deposit_that_arrives_last_is_taken_in` in tests/store/test_state_folders.py.
+**Tests.** `LocalStoreTest.IsStaleOnceADepositComesOrGrows`, and `test_a_deposit_that_arrives_last_is_taken_in` in tests/storage/store/test_state_folders.py.

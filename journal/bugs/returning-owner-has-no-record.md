@@ -14,4 +14,4 @@ The agent looked for its record only among the current ones.
 
 Agent and daemon both ask one `Ledger`, which searches all of a region's records.
 
-The test is `History.AnOwnerThatReturnsFindsItsRecordOnItsOwnDisk` in tests/store/histories_test.cpp.
+The test is `History.AnOwnerThatReturnsFindsItsRecordOnItsOwnDisk` in tests/storage/store/histories_test.cpp.

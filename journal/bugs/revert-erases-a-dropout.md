@@ -9,4 +9,4 @@
 **Fix.** The record tells the two apart: only after a revert does it have SYNCED time inside the marker's span. The earlier line then stays, and the marker is listed from its end.
 Keeping every unplanned line lost, since a save that outlasts the margin would page.
 
-**Tests.** `RevertTest`, in tests/events/watch_test.cpp.
+**Tests.** `RevertTest`, in tests/storage/events/watch_test.cpp.

@@ -16,6 +16,6 @@ We first meant to move the counter to wherever the model takes over. But six tes
 
 Two tests of `KeptConsents` failed under it before, and none does now. The test of `DrawnLosses` passes under it too.
 
-**Elsewhere.** tests/histories has a stand-in for the timer. Tests whose counter runs keep the real deadline, which is what they are about.
+**Elsewhere.** tests/clock/histories has a stand-in for the timer. Tests whose counter runs keep the real deadline, which is what they are about.
 
 **Cost.** One virtual call in each publication.

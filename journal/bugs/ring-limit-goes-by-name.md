@@ -8,4 +8,4 @@
 
 **Fix.** The ring as a whole has one guest's limit. Beyond that, each booking in a guest's private region pays for one round's requests in its name. A fixed limit for the ring alone would have refused the honest rounds of a large host.
 
-**Tests.** `Served.RequestsUnderManyNamesShareOneLimitUnlessTheyWereBooked`, in tests/host/server_test.cpp.
+**Tests.** `Served.RequestsUnderManyNamesShareOneLimitUnlessTheyWereBooked`, in tests/daemon/server_test.cpp.

@@ -16,4 +16,4 @@ SQLite spells out `/proc/thread-self/fd/N` and opens the result by name, which w
 
 Taking the folder's owner as the thread's file system user was weighed. It would make every link harmless, but locks root out of its own earlier files there.
 
-**Tests.** Those named `test_roots_agent_*` and `test_roots_store_*` in tests/host/test_lesser_users.py. The swap between a socket's bind and its mode lasts microseconds, and no test hits it.
+**Tests.** Those named `test_roots_agent_*` and `test_roots_store_*` in tests/daemon/test_lesser_users.py. The swap between a socket's bind and its mode lasts microseconds, and no test hits it.

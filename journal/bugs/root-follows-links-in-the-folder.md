@@ -8,4 +8,4 @@
 
 **Fix.** `regions::open_entry` takes only a plain file, follows no link, and refuses a second name of a file that is neither the folder's owner's nor cotime's. All later steps use its descriptor. Root also refuses to reach the folder by another user's link.
 
-**Tests.** `test_root_writes_through_no_link_in_the_folder` and `test_root_follows_no_link_that_stands_for_the_folder`, in tests/host/test_lesser_users.py.
+**Tests.** `test_root_writes_through_no_link_in_the_folder` and `test_root_follows_no_link_that_stands_for_the_folder`, in tests/daemon/test_lesser_users.py.

@@ -8,4 +8,4 @@
 
 **Fix.** Root makes a missing folder for the daemon's user, who is the owner of /var/lib/cotime-host or else `cotime`, with mode 0700, as the package does. Each entry is given to the folder's owner before it gets its name.
 
-**Tests.** `test_a_folder_that_root_makes_is_the_packaged_daemons` and `test_an_agent_of_roots_keeps_no_daemon_out`, in tests/host/test_lesser_users.py.
+**Tests.** `test_a_folder_that_root_makes_is_the_packaged_daemons` and `test_an_agent_of_roots_keeps_no_daemon_out`, in tests/daemon/test_lesser_users.py.

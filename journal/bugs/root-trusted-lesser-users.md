@@ -2,7 +2,7 @@
 
 **Found by** the tester of the fixes to marking, and by a reading of every open, lock and wait in the commands, the hooks and the daemon.
 
-| what a lesser user could do | fix | test, in tests/host/test_lesser_users.py |
+| what a lesser user could do | fix | test, in tests/daemon/test_lesser_users.py |
 |---|---|---|
 | The daemon's user held `turn.lock`. Each of root's commands waited 2 s, and `mark` exited 1 | Root's commands take turns by a file in /run. They try `turn.lock` once, and go on | `test_root_waits_for_no_turn_of_the_daemons_user` |
 | Any user slowed `mark` by 2.7 s with 20,000 mappings, or for ever by keeping a process's memory locked. The same held for the hook's look at open files, the sleep hook's at command lines, and the listing of /dev/shm | Each user's processes are read on a thread of their own, for 1 s in all. The packaged user is looked up once, and not for each file | `test_a_process_that_cannot_be_read_holds_up_no_mark_and_hides_no_other_users` |

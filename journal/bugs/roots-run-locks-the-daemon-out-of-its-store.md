@@ -10,4 +10,4 @@
 
 **Fix.** A lock that root makes goes to the folder's owner. One that was there is never given away, since it could be a hard link to a file of root's. A database that root made stays root's, and a save's error then names the file and the cause.
 
-**Test.** `test_the_daemons_user_saves_after_a_run_as_root`, in tests/host/test_lesser_users.py.
+**Test.** `test_the_daemons_user_saves_after_a_run_as_root`, in tests/daemon/test_lesser_users.py.

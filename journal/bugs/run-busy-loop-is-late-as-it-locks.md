@@ -26,4 +26,4 @@ A fourth way [was built](../../experiments/run_recovery/hold-back.patch): sleep 
 
 Whether another will read is known only after the sleep, so a program with threads gets later. One with a single thread measures a span as shorter than it was, by up to a period, where today its clock only gains. So the patch was not taken.
 
-**Test.** `test_a_busy_loop_is_on_time_from_its_third_sleep`, in tests/run/test_open_bugs.py, is expected to fail.
+**Test.** `ABusyLoopIsLateOnlyUntilItsSpareTimeHasMadeUpForTheStep`, in tests/library/run/loop_test.cpp, holds it to the figures above, and expects the failure.

@@ -9,4 +9,4 @@
 **Fix.** The library's personality routine lets a forced unwinding pass, as C does. Building our own files with no exceptions would have left libcotime's.
 The first test was in C++, and died of its own frames in 3 runs of 150.
 
-**Test.** `test_a_thread_may_be_cancelled_anywhere_in_a_replaced_call`, in tests/run/test_contracts.py.
+**Test.** `test_a_thread_may_be_cancelled_anywhere_in_a_replaced_call`, in tests/library/run/test_other_calls.py.

@@ -10,4 +10,4 @@
 
 **Cost.** Those tries allocate, within a loop that is off the schedule. They take a hundredth of its time at most.
 
-**Test.** `test_a_child_that_starts_with_no_clock_is_told_and_joins_the_schedule_later`, in tests/run/test_contracts.py.
+**Test.** `test_a_child_that_starts_with_no_clock_is_told_and_joins_the_schedule_later`, in tests/library/run/test_lost_trust.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The first replaced call maps it, with no allocator and no lock. `-z initfirst` serves only one library in a process, so we did not use it.
 
-**Test.** `test_loops_that_sleep[executes]`, in tests/run/test_contracts.py.
+**Test.** `test_loops_that_sleep[executes]`, in tests/library/run/test_sleeping_loops.py.

@@ -8,4 +8,4 @@
 
 **Fix.** [One clock for the whole run](../one-clock-for-a-run.md). A leader that is overdue by more than the newcomer's step has ended.
 
-**Test.** `test_loops_that_sleep[stages]`, in tests/run/test_contracts.py.
+**Test.** `test_loops_that_sleep[stages]`, in tests/library/run/test_sleeping_loops.py.

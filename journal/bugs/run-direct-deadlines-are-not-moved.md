@@ -11,4 +11,4 @@ The kernel's cannot follow ours: a time namespace's offset is fixed once a proce
 Trapping the calls by seccomp would end setuid children, and a ring that the kernel polls makes none. Replacing liburing's calls would help only programs that link it dynamically.
 The test uses the instruction, since a kernel may have `io_uring` turned off.
 
-**Test.** `test_a_deadline_that_bypasses_the_c_library_is_kept`, in tests/run/test_open_bugs.py, is expected to fail.
+**Test.** `test_a_deadline_that_bypasses_the_c_library_is_kept`, in tests/library/run/test_stated_limits.py, is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** A fix in libstdc++ needs a rebuild of that library, as of the agent.
 
-**Test.** `test_the_preloaded_library_brings_no_runtime_of_the_compiler`, in tests/run/test_contracts.py. `test_a_program_with_address_sanitizer_starts` is beside it.
+**Test.** `test_the_preloaded_library_brings_no_runtime_of_the_compiler`, in tests/library/run/test_other_calls.py. `test_a_program_with_address_sanitizer_starts` is beside it.

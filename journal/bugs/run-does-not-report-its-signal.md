@@ -8,4 +8,4 @@
 
 **Fix.** The library counts each signal before it sends it. The report has a line for them, and `signals` in JSON.
 
-**Test.** `test_the_report_names_the_clock_if_its_signal_ended_the_program`, in tests/run/test_loops.py. It failed before the fix.
+**Test.** `test_the_report_names_the_clock_if_its_signal_ended_the_program`, in tests/library/run/test_lost_trust.py. It failed before the fix.

@@ -15,4 +15,4 @@ At first the trial counted as a lack of room, so that one light tick of a heavy 
 
 **Elsewhere.** A leader has no delay, and a timerfd names its period. A loop that has locked slows down only if it skips deadlines that have not passed.
 
-**Test.** `test_a_second_loop_that_overruns_as_it_starts_regains_its_rate`, in tests/run/test_contracts.py, asks for eight single steps in a row.
+**Test.** `test_a_second_loop_that_overruns_as_it_starts_regains_its_rate`, in tests/library/run/test_sleeping_loops.py, asks for eight single steps in a row.

@@ -8,4 +8,4 @@
 
 **Fix.** [One clock for the whole run](../one-clock-for-a-run.md). Ticks follow from an exact figure in the ledger. That also covers a changed period and a second timer.
 
-**Test.** `test_loops_that_sleep[same_deadlines]`, in tests/run/test_contracts.py.
+**Test.** `test_loops_that_sleep[same_deadlines]`, in tests/library/run/test_sleeping_loops.py.

@@ -11,4 +11,4 @@ With an early bell and a second sleep, the two interrupts still left the thread 
 
 **Cost.** Such a loop is as late as the kernel wakes it, by some microseconds.
 
-**Test.** `test_loops_that_sleep[little_to_spare]`, in tests/run/test_contracts.py. `test_timers` has a case of that name too.
+**Test.** `test_loops_that_sleep[little_to_spare]`, in tests/library/run/test_sleeping_loops.py. `test_timers` has a case of that name too.

@@ -7,6 +7,6 @@
 **Cause.** A long wait looks at the clock again in mid-period, and steps the program's clock as soon as that is trusted. If the step is longer than what is left, the deadline has passed, and the loop fires at once.
 
 **Open.** Putting the step off until the next wait [was built](../../experiments/run_recovery/step-after-the-tick.patch). The sleeping loop then had one short period in six recoveries of six. It was not taken: the polled timer was no better, and a slow loop fires untrusted after any dropout in its period, however brief.
-Left to try: put the step off only if it is longer than what is left, also in `Timer::renew_bell`.
+Left to try: put the step off only if it is longer than what is left, also in `Timer::renew_expiry`.
 
-**Test.** `test_a_loop_fires_on_the_old_phase_or_the_new_as_it_recovers`, in tests/run/test_open_bugs.py, is expected to fail.
+**Test.** `ASlowLoopFiresAtMostOnceBetweenTheOldPhaseAndTheNew`, in tests/library/run/loop_test.cpp, holds it to that, and expects the failure.

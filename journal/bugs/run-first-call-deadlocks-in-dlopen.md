@@ -8,4 +8,4 @@
 
 **Fix.** All are looked up together, no later than our constructor. A call that is not on the list does not compile.
 
-**Test.** `test_a_module_may_wait_for_a_thread_as_it_is_loaded`, in tests/run/test_contracts.py.
+**Test.** `test_a_module_may_wait_for_a_thread_as_it_is_loaded`, in tests/library/run/test_other_calls.py.

@@ -8,4 +8,4 @@
 
 **Fix.** [The lock's page is wiped at a fork](../replaced-calls.md#why-there-is-still-a-lock).
 
-**Test.** `test_timers[forked_within_a_read]`, in tests/run/test_contracts.py. It forks while the lock is held.
+**Test.** `test_timers[forked_within_a_read]`, in tests/library/run/test_timers.py. It forks while the lock is held.

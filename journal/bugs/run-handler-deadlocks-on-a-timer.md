@@ -10,4 +10,4 @@
 
 **Cost.** Four more system calls for each expiry, all before the wait for its tick.
 
-**Test.** `test_timers[handler_within_a_read]`, in tests/run/test_contracts.py.
+**Test.** `test_timers[handler_within_a_read]`, in tests/library/run/test_timers.py.

@@ -21,5 +21,5 @@ These were weighed, and not built:
 | Read the clock from `/proc/self/fdinfo` | A sandbox may have no `/proc` |
 | Set absolute times on the timer's own clock | A step of the calendar would then move a timer that the program made relative |
 
-**Tests.** In tests/run/test_loops.py, the four cases of timers on the calendar and on `CLOCK_BOOTTIME`. Each hung before the fix.
+**Tests.** In tests/library/run/test_timers.py, the four cases of timers on the calendar and on `CLOCK_BOOTTIME`. Each hung before the fix.
 We had expected a relative timer on `CLOCK_BOOTTIME` to pass. No test suspends the guest while a timer runs.

@@ -11,4 +11,4 @@ We tried that for all fractions down to an eighth, but a plain loop then fired a
 
 **Cost.** A loop with half of `--period` may fire twice at once as it locks, and after a move.
 
-**Test.** `test_a_loop_with_several_sleeps_begins_its_period_on_the_tick`, in tests/run/test_contracts.py.
+**Test.** `test_a_loop_with_several_sleeps_begins_its_period_on_the_tick`, in tests/library/run/test_sleeping_loops.py.

@@ -8,4 +8,4 @@
 
 **Fix.** [One clock for the whole run](../one-clock-for-a-run.md). No thread has a part in the choice.
 
-**Test.** `test_timers[read_by_many_threads]`, in tests/run/test_contracts.py.
+**Test.** `test_timers[read_by_many_threads]`, in tests/library/run/test_timers.py.

@@ -10,4 +10,4 @@
 
 **Cost.** Setting a timer to an absolute time takes two more system calls.
 
-**Test.** tests/run/other_waits.cpp.
+**Test.** tests/library/run/other_waits.cpp.

@@ -8,4 +8,4 @@
 
 **Fix.** [The kernel's timer is only a bell](../replaced-calls.md). No read waits in the library for over 600 µs.
 
-**Test.** `test_timers[put_off_within_a_read]`, in tests/run/test_contracts.py.
+**Test.** `test_timers[put_off_within_a_read]`, in tests/library/run/test_timers.py.

@@ -10,4 +10,4 @@
 
 **Cost.** A thread that rests on purpose, and then takes up the same period, has those ticks counted as late.
 
-**Test.** `test_the_report_has_the_ticks_that_a_loop_has_lost`, in tests/run/test_contracts.py.
+**Test.** `test_the_report_has_the_ticks_that_a_loop_has_lost`, in tests/library/run/test_sleeping_loops.py.

@@ -12,4 +12,4 @@ We also weighed stepping at the second expiry. But the bell must be set before t
 
 **Cost.** A loop that begins again often finds itself late.
 
-**Test.** `test_timers[set_again_and_again]`, in tests/run/test_contracts.py.
+**Test.** `test_timers[set_again_and_again]`, in tests/library/run/test_timers.py.

@@ -9,4 +9,4 @@ In the test, a train's deadlines happened to continue the last one's to the nano
 
 **Fix.** Only a loop that was on its ticks as it locked has that right. The other ways to a step are a new lock and making room, which have limits of their own.
 
-**Test.** `train_resumes_beside_a_servo` in tests/run/sleep_cases.cpp continues the deadlines on purpose.
+**Test.** `ATrainThatWasRefusedItsStepTakesNoneAsItResumes`, in tests/library/run/clock_steps_test.cpp, continues the deadlines on purpose.

@@ -9,4 +9,4 @@
 **Fix.** [One clock for the whole run](../one-clock-for-a-run.md). A loop that is still in phase gets the same tick.
 At first the new code dropped a follower's delay while the clock was untrusted, which the tester's control caught.
 
-**Test.** `test_a_slow_loop_beside_a_fast_one_keeps_its_tick_through_a_marker`, in tests/run/test_contracts.py.
+**Test.** `test_a_slow_loop_beside_a_fast_one_keeps_its_tick_through_a_marker`, in tests/library/run/test_lost_trust.py.

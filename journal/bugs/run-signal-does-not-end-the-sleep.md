@@ -14,6 +14,6 @@ The child inherited its parent's note that it had been told.
 To block the signal and take it in `ppoll` would need no such test, but the kernel would then give it to any other thread.
 
 That left out a loop's thread which takes the signal because the main thread blocks it. Such a thread now finds that in `/proc`, and sends the signal to itself.
-`test_the_signal_ends_the_sleep_of_a_thread_that_takes_it_for_the_main_one`, in tests/run/test_contracts.py, shows it.
+`test_the_signal_ends_the_sleep_of_a_thread_that_takes_it_for_the_main_one`, in tests/library/run/test_lost_trust.py, shows it.
 
-**Test.** `test_the_signal_of_lost_trust_ends_a_sleep_as_any_other_does_in_each_process`, in tests/run/test_loops.py.
+**Test.** `test_the_signal_of_lost_trust_ends_a_sleep_as_any_other_does_in_each_process`, in tests/library/run/test_lost_trust.py.

@@ -9,4 +9,4 @@
 **Fix.** [The kernel's timer is only a bell](../replaced-calls.md). It allows for the measured drift. A bell that is early all the same gives `EAGAIN`.
 To give that at every expiry would be simpler, but many programs take it for an error after `poll`.
 
-**Test.** `test_timers[slow]`, in tests/run/test_contracts.py.
+**Test.** `test_timers[slow]`, in tests/library/run/test_timers.py.

@@ -12,4 +12,4 @@ The kernel's timer had not yet been aimed at it, so the read came at the deadlin
 **Fix.** That one expiry is given out at the program's own deadline, and is reported as off the schedule.
 A read that fails with `EAGAIN` would keep every expiry in phase, but many programs take that for an error after `poll`.
 
-**Test.** `test_a_slow_timer_does_not_hold_up_the_thread_until_its_first_tick`, in tests/run/test_loops.py.
+**Test.** `test_a_slow_timer_does_not_hold_up_the_thread_until_its_first_tick`, in tests/library/run/test_timers.py.

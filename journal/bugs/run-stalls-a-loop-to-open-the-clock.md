@@ -8,4 +8,4 @@
 
 **Fix.** Within a loop it has the patience of a read, 2 ms. The opening at the program's start still waits in full. No other call of the preloaded library opens a clock.
 
-**Test.** `test_a_loop_does_not_wait_for_an_agent_as_it_opens_the_clock`, in tests/run/test_contracts.py.
+**Test.** `test_a_loop_does_not_wait_for_an_agent_as_it_opens_the_clock`, in tests/library/run/test_lost_trust.py.

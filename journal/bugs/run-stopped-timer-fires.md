@@ -8,4 +8,4 @@
 
 **Fix.** [The kernel's timer is only a bell](../replaced-calls.md). An expiry is dropped if the timer is set before its tick.
 
-**Test.** `test_timers[stopped_within_a_read]`, in tests/run/test_contracts.py. `handler_within_a_read` stops it in the last wait.
+**Test.** `test_timers[stopped_within_a_read]`, in tests/library/run/test_timers.py. `handler_within_a_read` stops it in the last wait.

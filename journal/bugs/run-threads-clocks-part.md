@@ -8,4 +8,4 @@
 
 **Fix.** [One clock for the whole run](../one-clock-for-a-run.md). The floor is in the ledger, so children share it.
 
-**Test.** `test_loops_that_sleep[begins_again]`, in tests/run/test_contracts.py.
+**Test.** `test_loops_that_sleep[begins_again]`, in tests/library/run/test_sleeping_loops.py.

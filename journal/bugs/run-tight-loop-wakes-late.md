@@ -19,4 +19,4 @@ We also tried the library's own mix of sleeps and spins, down to 45 µs of spare
 
 A lower thread that needs a third of the core works with no `cotime run`, and would then overrun for good. That is worse than being as late as the program always was, so the mix was not adopted.
 
-**Test.** `test_a_loop_with_little_to_spare_is_on_time`, in tests/run/test_open_bugs.py, is expected to fail.
+**Test.** `test_a_loop_with_little_to_spare_is_on_time`, in tests/library/run/test_stated_limits.py, is expected to fail.

@@ -9,4 +9,4 @@
 **Fix.** A loop that does not spin leaves the timer running until it has drifted by 5 µs. In three runs the thread below got 0.8, 4.6 and 5.6%, against 8.4% alone.
 We first judged the drift by when we had set the timer. Where a setting is slow, that is too vague, and it was set each time again. The kernel's own answer is narrower.
 
-**Test.** `test_timers[tight]`. It counts the settings, since a share of the CPU would measure the machine.
+**Test.** `ATightLoopSetsTheKernelsTimerOnlyAsItDrifts`, in tests/library/run/timer_test.cpp, allows two settings in 100 reads. It counts them on scripted time, since a share of the CPU would measure the machine.

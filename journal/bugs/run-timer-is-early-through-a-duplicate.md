@@ -12,6 +12,9 @@ The table of numbers costs 128 kB in a program that locks its memory. Two timers
 
 The first form of that [let a child of `vfork` change its parent's table](run-vforked-child-loses-a-timer.md).
 
+Once the test asserted the limit of 300 µs, it showed something worse. A plain `read` after unseen ones counted their expiries again, which put a program 180 ms ahead of its timer.
+The kernel's count shows how many were taken, and they are now left out, as another process's already were. That is not done while a second thread is in a read of the timer, since it may hold them.
+
 **What is open.** Reads in which no code of ours runs or knows the timer: `io_uring`, a program's own system call instruction, and a descriptor that has come through a socket or an `exec`.
 
 | one rule for every reader | why not |
@@ -24,4 +27,4 @@ The first form of that [let a child of `vfork` change its parent's table](run-vf
 None of those was built. A timer that is never given to one of the three calls has no early bell.
 
 **Test.** Six cases of `test_timers`: `read_through_a_duplicate`, `read_through_an_older_duplicate`, `duplicated_before_it_is_set`, `outlives_its_numbers`, `read_by_readv` and `read_by_preadv2`.
-`test_a_timer_that_is_read_unseen_is_not_early` is expected to fail.
+`test_a_timer_that_is_read_unseen_is_not_early` holds the rest to 300 µs, and is expected to fail within that. tests/library/run/timer_test.cpp checks the count.

@@ -10,4 +10,4 @@
 
 **Cost.** The command wakes 100 times a second. Under that option, a process with a loop has one more descriptor.
 
-**Test.** `test_a_read_that_blocks_is_ended_by_the_signal_long_before_its_tick`, in tests/run/test_contracts.py.
+**Test.** `test_a_read_that_blocks_is_ended_by_the_signal_long_before_its_tick`, in tests/library/run/test_lost_trust.py.

@@ -12,4 +12,4 @@ A loop with `--period` is exempt from both limits on how often. Without that, a 
 Nor does a follower hold up a step in its first second. Otherwise the fastest of three loops that start together was now and then left late, which a test showed once.
 The cost: any other loop that begins again beside others finds itself late by under a period.
 
-**Test.** `trains_beside_a_servo` and `starts_beside_a_follower_with_no_slack` in tests/run/sleep_cases.cpp. The drawn programs check that no loop over a second old has a tick twice, except beside loops that skip, which [may make room](run-second-loop-finds-itself-late.md).
+**Test.** `OnlyTheFirstTrainOfAFasterLoopStepsTheClockBesideAServo` and `ANewLoopTakesNoStepThatWouldGiveAFollowerATickTwice`, in tests/library/run/clock_steps_test.cpp. The drawn programs check that no loop over a second old has a tick twice, except beside loops that skip, which [may make room](run-second-loop-finds-itself-late.md).

@@ -6,4 +6,4 @@
 
 **Cause and fix.** That name is from 1.64. The sample now uses `std::os::raw`, which every version has. CI installs Rust and Go.
 
-**Test.** `test_the_program_builds_and_runs`, in tests/clock/library/test_manual.py.
+**Test.** `test_the_program_builds_and_runs`, in tests/library/api/test_manual.py.

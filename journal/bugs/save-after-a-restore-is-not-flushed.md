@@ -10,7 +10,7 @@ With `sync` after the copy, or with the programs stopped for the restore, the re
 
 ## Cause
 
-A commit flushes only `calibration.db-wal`. `cp` flushes nothing, and `LocalStore::write` in src/store/local_store.cpp flushes the main file only by a checkpoint: at a program's first write, after a failure, or when the log is long. A main file with no bytes counts as an empty store, whatever its log holds.
+A commit flushes only `calibration.db-wal`. `cp` flushes nothing, and `LocalStore::write` in src/storage/store/local_store.cpp flushes the main file only by a checkpoint: at a program's first write, after a failure, or when the log is long. A main file with no bytes counts as an empty store, whatever its log holds.
 
 ## Fix
 
@@ -18,4 +18,4 @@ Each sync ends by comparing the main file's inode and change time, and the inode
 
 It costs four more flushes at a program's first sync and after each checkpoint, which is about every tenth commit.
 
-The test is `test_a_save_after_a_restore_outlasts_a_power_cut` in tests/store/test_ailing_disks.py.
+The test is `test_a_save_after_a_restore_outlasts_a_power_cut` in tests/storage/store/test_ailing_disks.py.

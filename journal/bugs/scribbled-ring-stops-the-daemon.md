@@ -8,4 +8,4 @@
 
 **Fix.** A VM's ring is known by its size. A daemon that makes a new list enters the files that it is serving.
 
-**Tests.** `test_a_ring_that_a_vm_has_written_over_stops_no_daemon`, in tests/host/test_marking.py.
+**Tests.** `test_a_ring_that_a_vm_has_written_over_stops_no_daemon`, in tests/daemon/test_marking.py.

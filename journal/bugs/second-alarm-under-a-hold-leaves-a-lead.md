@@ -18,10 +18,10 @@ Each ran twice. In the last case the lead is the whole time between two suspends
 The lead counts from the host's last published time, so an outage of 4 s before the hook gave 4.2 s. One run of the hook was enough for a guest that had once lost its region: by the code, `notify_guests` tells such a guest twice.
 A cut of the region under the hold does in place of the pause and the marker.
 
-**Cause.** At any alarm that comes under a held one, `retie` in src/clock/terms.cpp takes the tie's time back to the host's last time, and leaves `tied_at` in the present. [The time that the daemon leaves at the lift](held-alarm-counts-twice.md) mends that, but only if the agent sees it before the marker.
+**Cause.** At any alarm that comes under a held one, `retie` in src/clock/page/terms.cpp takes the tie's time back to the host's last time, and leaves `tied_at` in the present. [The time that the daemon leaves at the lift](held-alarm-counts-twice.md) mends that, but only if the agent sees it before the marker.
 A paused agent does not, so `reach` counts the hold as time that the counter may have run since.
 
 **Fix.** The tie is taken back only by the alarm that ends the hold. A second alarm says nothing new about whether the reference stood still, so the tie is now as it would be without one.
 On a reference that can step back, each such alarm still [adds its second](markers-between-alarms-pile-up-a-lead.md).
 
-**Test.** `Alarms.ASecondOneUnderAHoldLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp.
+**Test.** `Alarms.ASecondOneUnderAHoldLeavesNoLeadAtTheNextMarker`, in tests/clock/page/alarms_test.cpp.

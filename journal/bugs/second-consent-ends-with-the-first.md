@@ -11,4 +11,4 @@
 **Fix.** The agent clears the seal once it has written the consent down. Each command seals the word anew, so a sealed word is a new consent, and is not cleared.
 The look at the seal and the clearing are still two instructions, between which a pause could fall. The command of 0.4.0 leaves no seal, and is merged as before.
 
-**Test.** `KeptConsents.TheHostsSecondDoesNotEndWithItsFirst`, in tests/guest/consent_keeper_test.cpp.
+**Test.** `KeptConsents.TheHostsSecondDoesNotEndWithItsFirst`, in tests/agent/consent_keeper_test.cpp.

@@ -14,5 +14,5 @@ The guest had no clock for 8.2 s, but then had 0 dropouts and 0 s outside SYNCED
 | Keep those three fields while the clock is unset | `cotime status`, the guest's log and `new-epoch` would take them for the present ones |
 | Write no report until then | The host would call a living agent silent |
 
-**Test.** `StatisticsTest.CountsALostPageThoughTheAgentRestartsBeforeItHasAClock`, in tests/guest/statistics_test.cpp, with up to three starts.
+**Test.** `StatisticsTest.CountsALostPageThoughTheAgentRestartsBeforeItHasAClock`, in tests/agent/statistics_test.cpp, with up to three starts.
 On the programs, the same steps gave 0 dropouts before the fix and 1 after it.

@@ -17,6 +17,6 @@
 
 **The end of a hold does the same** as the first marker, since it leaves a fresh time. The tester of this fix found that in 5 drawn histories of 300,000, which skipped the second step only after a dated marker.
 
-**Test.** `Alarms.ASecondStepBackWithNoAlarmOfItsOwnKeepsOrderAtAMarker`, in tests/clock/alarms_test.cpp, is expected to fail. `Terms.KeepOrderThroughSetbacks*` draw no second step after a dated marker or under a hold's dated alarm, and draw every other.
+**Test.** `Alarms.ASecondStepBackWithNoAlarmOfItsOwnKeepsOrderAtAMarker`, in tests/clock/page/alarms_test.cpp, is expected to fail. `Terms.KeepOrderThroughSetbacks*` draw no second step after a dated marker or under a hold's dated alarm, and draw every other.
 
 **Closed by the ceiling.** No member reads below another under any marker, since the clock stands at the [ceiling](../ceiling.md) and needs no date for that. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -10,4 +10,4 @@
 
 **Fix.** Each line is compared with the last one of its own guest. `--json` names the guest of each line, and the text still does not.
 
-**Test.** `test_a_log_that_guests_share_says_that_nothing_was_lost`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_a_log_that_guests_share_says_that_nothing_was_lost`, in tests/tools/cli/test_gaps_in_the_record.py.

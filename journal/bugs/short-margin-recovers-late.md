@@ -8,4 +8,4 @@
 
 **Fix.** An outage clears the wait. On a quick path, a guest waits 2 s at most from its first samples.
 
-**Test.** `ShortMargin.IsSyncedWithinThreeSecondsOfEachCrashOnAHostThatLeavesGaps`, in tests/sync/leads_test.cpp.
+**Test.** `ShortMargin.IsSyncedWithinThreeSecondsOfEachCrashOnAHostThatLeavesGaps`, in tests/servo/sync/leads_test.cpp.

@@ -14,4 +14,4 @@ A store that could not be read counted as heard and empty.
 
 With no record and a failing disk, `show` exits 3 and names the disk. Nor does `save` then fall back on the stored values.
 
-The test is in tests/store/services_test.cpp.
+The test is in tests/storage/store/services_test.cpp.

@@ -22,6 +22,8 @@ Now all are killed before any is waited for, and beside a crowd the thread keeps
 In the same run, test_scale.py took 3.8 s to launch its guests, and not the usual 0.7 s, so its first fault cut 27 boots short. No promise broke, and the same seed did not repeat it. Sixteen busy loops on its cores made it 1.8 s.
 Two possible causes are removed, though neither is proved: each launch made a log on the disk, and three other tests began beside it, on all the other cores.
 
+**A third time,** it fell up to 60 s behind on a VM that lost a third of its time. [A crowd's reboot](../crowd-that-reboots.md) has those causes and their fixes.
+
 On time, the churn showed [a real herd](rebooted-guests-flood-the-daemon-with-questions.md), which a later fix had brought.
 
 **Test.** tests/sim/live/test_churn.py. It needs many cores to fail without the fix.

@@ -17,4 +17,4 @@
 A deadline is SYNCED for 70 ms in place of 0.7 s, and three tests of sound hosts fail. A program that gives its device SYNCED deadlines 100 ms ahead would never get one.
 It would gain little, since the same breach makes each deadline wrong that it converted in the 0.7 s before. So the patch was not adopted. No narrower rule can work: the two clocks give the same looks.
 
-**Test.** `SlightBreach.LeavesNoWrongDeadlineAfter20ms` in tests/utc/calendar_test.cpp, expected to fail.
+**Test.** `SlightBreach.LeavesNoWrongDeadlineAfter20ms` in tests/daemon/utc/calendar_test.cpp, expected to fail.

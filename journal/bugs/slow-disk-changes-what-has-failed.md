@@ -16,4 +16,4 @@ Nothing is made up. The region has a copy of the note, so a lost page needs no d
 
 With page and region both lost and the disk silent, the agent sees just what it sees at a boot with a hung disk, where it owes SYNCED within 3 s. So it goes by its settings until the disk answers, as it did before the assumption first failed.
 
-The tests are in tests/store/test_ailing_disks.py.
+The tests are in tests/storage/store/test_ailing_disks.py.

@@ -20,4 +20,4 @@ The flag is in a byte that was padding. A model that withdraws an assumption is 
 - Moving `checked_at` only at a quick exchange. The lead at a marker is reckoned from it too, so a slow path would have stood further ahead.
 - Taking back every entry whose exchange was wider than the error that was found. A slow wander is found at some 100 ns, which is under any round trip, so the whole history would go.
 
-**Test.** `Unseen.ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong`, in tests/sync/unseen_test.cpp, and `Stamps.AreNotShieldedByExchangesThatWereTooSlowToConfirmThem`, in tests/clock/stamp_test.cpp.
+**Test.** `Unseen.ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong`, in tests/servo/sync/unseen_test.cpp, and `Stamps.AreNotShieldedByExchangesThatWereTooSlowToConfirmThem`, in tests/clock/page/stamp_test.cpp.

@@ -13,4 +13,4 @@ That holds only for a master that announces itself, which ptp4l would miss by it
 
 **Where else.** chronyd's state is its own reach register, and needs no history.
 
-**Test.** `SyncWatch` in tests/utc/time_daemon_test.cpp.
+**Test.** `SyncWatch` in tests/daemon/utc/time_daemon_test.cpp.

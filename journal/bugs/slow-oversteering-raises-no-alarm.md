@@ -11,4 +11,4 @@ Adding the watch's envelope to each guest's would have kept the bounds true too,
 
 **Cost.** A host whose TSC wanders against its reference by over twice the declared limit gets an alarm each time. Declare a limit that covers that.
 
-**Test.** `test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm` and `test_so_does_a_ptp_device`, in tests/utc/test_steered_references.py.
+**Test.** `test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm` and `test_so_does_a_ptp_device`, in tests/daemon/utc/test_steered_references.py.

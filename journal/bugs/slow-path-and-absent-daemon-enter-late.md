@@ -27,4 +27,7 @@ Entering whenever 1 µs is proved leaves none that the checker calls late, with 
 
 **Cost.** Those hosts have 588 dropouts, where they had 246. The worst guest's time outside SYNCED fell from 4.8 to 3.1 s.
 
-**Tests.** `Lock.SilencesThatOutlastTheMarginDoNotStartTheTrialAgain`, and `test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away` in tests/sim/virtual/test_fleet.py. `test_and_synced_then_lasts_for_a_second_on_every_such_host` is expected to fail.
+**Tests.** `Lock.SilencesThatOutlastTheMarginDoNotStartTheTrialAgain`. `test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away`, in tests/sim/virtual/test_fleet.py, is expected to fail, and allows one late recovery in 150 on 500 hosts.
+
+**A test that rested on luck.** It used to demand that 20 hosts have none. But one host in a hundred has one by chance, so any change that shifts the draws failed it one time in five.
+[A retry after one missed round](shortest-margins-wait-for-a-gap.md) did so. On 5,000 other hosts, 99 of 40,000 recoveries were late with that change, and 95 without. The same change hid [the lucky entry](lucky-guest-enters-too-soon.md) on its one seed, so that test has 12 more hosts now.

@@ -13,4 +13,4 @@ It then gives every reading the bound for its own age, which is far narrower nea
 **Fix.** `spans_outage` is deleted: a time at which no daemon ran has no bound. The daemon no longer sets the flag that it went by, so libraries of 0.4.0 gain too. The test that asked for such bounds went with it.
 A stall of a living daemon had [the same hole](steps-that-cancel-in-a-stall.md).
 
-**Test.** `Declared.ASmallStepInALongOutageLeavesNoWrongBound`, in tests/utc/steering_test.cpp.
+**Test.** `Declared.ASmallStepInALongOutageLeavesNoWrongBound`, in tests/daemon/utc/steering_test.cpp.

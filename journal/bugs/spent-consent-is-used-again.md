@@ -13,4 +13,4 @@ The synchronizer needs no fresh sample to set the clock, since it still has its 
 
 **Fix.** The agent notes the epoch in which it passed the consent on, and clears the word once the epoch is another. It looks every 50 ms while a consent is needed.
 
-**Test.** `test_the_hosts_consent_in_an_outage_sets_the_clock_back_only_once`, in tests/clock/test_faults_together.py.
+**Test.** `test_the_hosts_consent_in_an_outage_sets_the_clock_back_only_once`, in tests/clock/page/test_faults_together.py.

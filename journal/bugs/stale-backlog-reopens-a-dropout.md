@@ -12,4 +12,4 @@ After the next upgrade, the first had no end. It kept its end if the daemon was 
 
 **Fix.** The daemon reads the whole log of a guest that has a backlog.
 
-**Test.** `test_an_old_backlog_reopens_no_dropout`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_an_old_backlog_reopens_no_dropout`, in tests/tools/cli/test_gaps_in_the_record.py.

@@ -11,4 +11,6 @@ Each gap of over 400 ms counted as an outage, which began the 3 s again, and the
 
 **Open.** 85 of 2,954 recoveries are still late. A guest that enters whenever its bound allows has 82, so the exchanges themselves are missing. We did not try spinning for longer, which would take the cores of a real host that is so short of them.
 
+With [a stated rate](../stated-rate.md), two quick exchanges are enough. On 1,000 hosts, 87 of 15,644 recoveries are then late, against 417 of 14,782.
+
 **Tests.** `AgentMachine.ADaemonThatLivesAndSeldomAnswersDoesNotStartThe3SecondsAgain`. `test_guests_that_seldom_meet_the_daemon_are_synced_within_3_s` is expected to fail.

@@ -38,3 +38,6 @@ A copy in the ceiling's file was turned down, since members could then make a bo
 `Stamps.SoTheyDoACutAndOnHandlesThatAreOpenedLater` checks it. The second reader had two other ways. Waiting for the handover would stop a sampler for a round, and for longer with no agent. A loan needs a socket, which a filter may forbid.
 
 What is left is the stamps that no exchange had confirmed, which with no agent is all since its end. Three soaks with lost files lost 3,404 bounds of 185,000, each beside a lost file.
+
+**That rest cannot keep its bound.** With the page cut, a handle has the same files whether the agent has just found that stretch wrong, or has found nothing. A second list of wrong stretches in the region would tell them apart under a running agent, until the handover within a second.
+That is a new mechanism for lost files, and would replace a true answer for that second alone. The test asserts that the handover gives the bound back.

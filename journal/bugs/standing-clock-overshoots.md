@@ -13,4 +13,4 @@
 
 **Fix.** A clock that stands has no side, and starts at the known frequency. Twelve runs with six pauses each then had no overshoot.
 
-**Test.** The `StandingClock` tests in tests/sync/recovery_test.cpp.
+**Test.** The `StandingClock` tests in tests/servo/sync/recovery_test.cpp.

@@ -14,9 +14,9 @@
 
 In the last case the command can never release the handle. Such a guest is the one whose counter is most likely to leap.
 
-**Cause.** `start_new_epoch` in src/guest/agent.cpp calls `Writer::release_handles` only after a report that has a bound. Without one it leaves the consent to the synchronizer, which forgets it if the clock itself is not over a second ahead.
+**Cause.** `start_new_epoch` in src/agent/agent.cpp calls `Writer::release_handles` only after a report that has a bound. Without one it leaves the consent to the synchronizer, which forgets it if the clock itself is not over a second ahead.
 An unvouched guest's reports never have a bound, however well the daemon answers.
 
 **Fix.** With [`--force`](needless-new-epoch-is-not-refused.md), the agent releases the handles in both branches. A recent exchange shows that the daemon answers, as a bound does.
 
-**Test.** `test_consent_releases_a_handle_that_read_during_a_leap[True]`, in tests/clock/test_faults_together.py.
+**Test.** `test_consent_releases_a_handle_that_read_during_a_leap[True]`, in tests/clock/page/test_faults_together.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The declared value is published. The doctor's advice says which part is for the reference `raw` alone.
 
-**Test.** `test_the_standing_gives_the_declared_limit`, in tests/utc/test_hosts.py.
+**Test.** `test_the_standing_gives_the_declared_limit`, in tests/daemon/utc/test_hosts.py.

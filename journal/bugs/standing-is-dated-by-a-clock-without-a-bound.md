@@ -10,4 +10,4 @@
 
 **Fix.** A reading that has no bound gives no age. The other fields still go by its time, which is the best guess of whether a leap second has passed.
 
-**Test.** `Api.AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh`, in tests/utc/api_test.cpp.
+**Test.** `Api.AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh`, in tests/daemon/utc/api_test.cpp.

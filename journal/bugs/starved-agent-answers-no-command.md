@@ -31,4 +31,4 @@ So they no longer wait for ever where the throttle is off. But the first turn ca
 Slices alone would not mend saves: the first `cotime calibration save` took 0.89 s with them and 1.13 s without, in one run each. We think that a flush needs the kernel's own threads on that core, but did not trace it.
 The restart is out of the agent's reach, since systemd itself is starved.
 
-The test is marked `starved-agent-answers-no-command` in tests/guest/test_scheduling.py. It calls for 2 s, since one call could come just before the throttle's turn and pass.
+The test is marked `starved-agent-answers-no-command` in tests/agent/test_scheduling.py. It calls for 2 s, since one call could come just before the throttle's turn and pass.

@@ -11,4 +11,4 @@
 
 The other users of the last published model, and the bridge across a lost page, were read for the first two mistakes. The dropped model was found that way.
 
-**Tests.** One for each row, in tests/guest/statistics_test.cpp.
+**Tests.** One for each row, in tests/agent/statistics_test.cpp.

@@ -8,10 +8,9 @@
 
 **Fix.** The widest bound is now open for as long as one may be, and for its usual minute after. So it is open too where the agent merely cannot rule one out.
 
-**What is open.** The status, the margin and the time outside SYNCED are still those of a new application, so no alert lasts.
-The agent sees only that the old files are still open somewhere, and at times not even that: a handle that nobody reads looks the same as a stranded one.
+**Second fix.** No alert lasted, and `status` had no word of it. Now `cotime_guest_old_page_in_use` is 1 for as long as a handle may be on a lost page, `CotimeGuestOldPageInUse` warns after a minute, and `status` prints a warning.
+
+The status and the margin stay those of the applications that have followed. The agent sees only that the old files are still open somewhere, and a handle that nobody reads looks the same as a stranded one.
 Calling all such guests HOLDOVER would page for any idle program that outlives a lost page, and would hide a later dropout of those that did follow.
 
-**Left to try.** A series and a warning of their own, for a guest that stays so for minutes.
-
-**Tests.** `TheWidestBoundIsOpenForAsLongAsAHandleMayBeOnALostPage` in tests/guest/statistics_test.cpp. `AGuestWithAHandleOnALostPageIsNotCalledSynced` in tests/monitor/condition_test.cpp is expected to fail.
+**Tests.** `TheWidestBoundIsOpenForAsLongAsAHandleMayBeOnALostPage` in tests/agent/statistics_test.cpp, `StatusAndMetricsTellOfAHandleOnALostPageEvenIfTheAgentFallsSilent` in tests/monitor/condition_test.cpp, and a case in monitoring/rules_test.yml.

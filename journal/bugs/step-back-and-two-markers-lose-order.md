@@ -7,7 +7,7 @@
 **How it showed.** A preloaded stand-in for `CLOCK_TAI` stepped back by 0.8 s. The agent saw the alarm, and was killed 0.1 s after the step. The guest was marked. The sleep hook then ran `pre`, and the guest was marked again, which under a hold has no date.
 The counter never jumped. A new handle read 0.66 to 0.68 s below what another had read between the markers, in three runs of three. After a step of 1 ms there was no fall.
 
-**Cause.** The alarm's allowance makes the first marker hold the clock up to 1 s ahead. Under the second, src/clock/terms.cpp kept the earlier date only if it was later than the tie, and otherwise took it for one that the agent has dealt with.
+**Cause.** The alarm's allowance makes the first marker hold the clock up to 1 s ahead. Under the second, src/clock/page/terms.cpp kept the earlier date only if it was later than the tie, and otherwise took it for one that the agent has dealt with.
 After a step back, a new date can be earlier than the tie. The clock then went back to the counter.
 
 The same test also failed the other way. An exchange after the step puts the tie below a date that the agent has dealt with, and an undated marker then brought that date back.
@@ -41,6 +41,6 @@ A leap under a dated marker also came out at such a marker. But 0.4.0 does keep 
 
 No rule can do better with no name, since the region and the entry are then the same whether the date is old or new.
 
-**Test.** `Alarms.*UndatedMarker*` in tests/clock/alarms_test.cpp, and `Terms.KeepOrderThroughSetbacks*`. `Alarms.ASecondUndatedMarkerOfAnEarlierReleaseLeavesADateInForce` is expected to fail.
+**Test.** `Alarms.*UndatedMarker*` in tests/clock/page/alarms_test.cpp, and `Terms.KeepOrderThroughSetbacks*`. `Alarms.ASecondUndatedMarkerOfAnEarlierReleaseLeavesADateInForce` is expected to fail.
 
 **Closed by the ceiling.** No member reads below another under any marker, since the clock stands at the [ceiling](../ceiling.md) and needs no date for that. What is said above describes the page before it, and the tests that remain no longer have a mark.

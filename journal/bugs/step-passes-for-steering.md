@@ -20,4 +20,4 @@
 | 20 ppm | 267 ns | 292 ns |
 | 50 ppm | 430 ns | 551 ns |
 
-**Test.** `Declared.AStepThatPassesForSteeringLeavesNoWrongBound`, in tests/utc/steering_test.cpp. The test of a steady clock asked for SYNCED from the second look, which is this bug; it now asks for HOLDOVER there, and SYNCED from the third. The 25 restarts now leave none wrong.
+**Test.** `Declared.AStepThatPassesForSteeringLeavesNoWrongBound`, in tests/daemon/utc/steering_test.cpp. The test of a steady clock asked for SYNCED from the second look, which is this bug; it now asks for HOLDOVER there, and SYNCED from the third. The 25 restarts now leave none wrong.

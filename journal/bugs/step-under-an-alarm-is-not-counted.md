@@ -14,4 +14,4 @@ On the programs, a stand-in stepped by 50 ms, and 80 ms later by 20 µs. The met
 
 **Cost.** Four more reads of a clock at each look. A small step that breaks the steering limit now counts as a step, and no longer as a breach. Steps between two looks count as one, and those of an alarm show once it is over.
 
-**Test.** `Reference.AStepThatRaisesAnAlarmIsCounted` and the four tests after it, in tests/utc/steering_test.cpp.
+**Test.** `Reference.AStepThatRaisesAnAlarmIsCounted` and the four tests after it, in tests/daemon/utc/steering_test.cpp.

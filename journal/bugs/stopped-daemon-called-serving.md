@@ -8,10 +8,10 @@ With the daemon stopped by SIGSTOP and no guest, the link `daemon` was `ok` with
 
 ## Cause
 
-`survey_host` takes a daemon that holds its lock as serving if there are no regions, and then does not ask the kernel what the process is doing (src/cli/survey.cpp).
+`survey_host` takes a daemon that holds its lock as serving if there are no regions, and then does not ask the kernel what the process is doing (src/tools/cli/survey.cpp).
 
 ## Fix
 
 With no guest to show that it serves, the kernel is asked what the daemon does. One that is stopped or gets no CPU is not serving.
 
-The test is in tests/cli/test_operator_bugs.py.
+The test is in tests/tools/cli/test_operator_bugs.py.

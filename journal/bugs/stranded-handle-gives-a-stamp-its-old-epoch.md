@@ -10,4 +10,4 @@
 
 **Cost.** Such a handle's own earlier stamps are in a private epoch too, until it has followed. They had no bound there anyway.
 
-**Test.** `Damage.AHandleThatCannotFollowPutsNoLaterStampInItsOldEpoch`, in tests/clock/damage_test.cpp.
+**Test.** `Damage.AHandleThatCannotFollowPutsNoLaterStampInItsOldEpoch`, in tests/clock/page/damage_test.cpp.

@@ -34,4 +34,6 @@ All three comparisons are gone. One rule is left: a path that led to the file at
 | Keep a descriptor of the root, and look from there | Not built. It sees the mounts of the opening's namespace, but is a way out of any later `chroot` |
 | `readlink` in `/proc/self/map_files`, in place of reading the maps | Not built. It is quicker, but a filter that follows the manual may kill for it |
 
-**Tests.** `Order.ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp`, `Order.ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond`, `Order.ARegionThatIsMountedOverOrUnmountedForEverybodyIsLost`, `HiddenRegion.*`, and `Order.AHandleIsNotSyncedOnFilesThatNobodyCanMark`, which is expected to fail.
+**Nothing is left to try.** A read that says SYNCED makes no system call, so it sees only memory. The deletion changes none that the handle maps, and no program is running that could. Every option above is thus a call or a new mechanism, and only the 0.75 s is a choice.
+
+**Tests.** `Order.ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp`, `Order.ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond`, `Order.ARegionThatIsMountedOverOrUnmountedForEverybodyIsLost`, `HiddenRegion.*`, and `Order.AHandleIsNotSyncedOnFilesThatNobodyCanMark`, which is expected to fail, and asserts the 0.75 s.

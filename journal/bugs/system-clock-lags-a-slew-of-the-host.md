@@ -51,8 +51,43 @@ So the bug begins below the 10 ppm that the promises assume. chronyd keeps its o
 | 8 | 1.4 | 2.7 |
 | 4 | 1.1 | 2.3 |
 
-None holds 1 µs, so the shipped file stays.
+None held 1 µs, so the shipped file stayed in 0.7.0, which promised 10 ppm and kept 4.
 
-**A limit.** It is among the assumptions in docs/reference/promises.md. A program that needs a bound uses libcotime's UTC, whose bound covers a change of rate.
+**On scripted time.** Each live trial took seconds and was noisy, so only one setting had been varied at a time. tests/daemon/utc/scripted_kernel.cpp runs the real chronyd on a scripted kernel, with its real slews and steps, a look that is always 10 ms old, and 50 ns of noise.
+Forty changes of rate then take a fraction of a second. For 0.7.0's settings it gave 0.92 µs at 4 ppm, 2.0 at 10 and 3.1 at 20, where the whole chain had given 0.9, 1.9 and 2.7.
 
-**Test.** `test_the_system_clock_stays_within_1us_when_the_host_begins_to_slew` in tests/guest/test_chrony.py.
+| feed period, `poll`, `maxsamples` | steady, µs | 10 ppm, µs | 500 ppm, µs | after 10 s with no feed, worst of 6 seeds, µs |
+|---|---|---|---|---|
+| 25 ms, -5, 64, as in 0.7.0 | 0.05 | 2.00 | 103 | 0.17 |
+| 25 ms, -7, 64 | 0.04 | 1.70 | 80 | |
+| 25 ms, -7, 4 | 0.32 | 0.93 | 53 | |
+| 16 ms, -6, 6 | 0.13 | 0.75 | 56 | 7.6 |
+| 12 ms, -6, 16 | | 0.89 to 0.95 | | |
+| **12 ms, -7, 16** | 0.15 | 0.74 | 41 | 2.5 |
+| 12 ms, -7, 32 | 0.07 | 0.83 to 0.92 | 41 | 1.4 |
+| 8 ms, -7, 64 | 0.06 | 0.68 to 0.87 | 30 | 0.57 |
+
+A `maxsamples` of 3 is unstable, with errors of tens of µs. A lower `maxjitter` or `corrtimeratio` changes nothing. The earlier trials had missed that the feed, the poll and the number of samples each add a delay, so that no one of them is enough.
+
+We chose 12.5 ms, -7 and 16. It still holds 10 ppm if the agent's work stretches the period to 16 ms (0.87 to 0.97 µs on 8 seeds). It doubles the feed's wake-ups, and chronyd holds over worse, though no worse than an own oscillator may wander.
+Fewer samples would save the wake-ups, but leave no slack and lose microseconds in each outage. The last row is better at everything, and takes three times the wake-ups beside the guest's controllers.
+
+**A limit** above 10 ppm, by the proof above: any follower is off by the change times its delay. The delay is now under 0.1 s. A program that needs a bound uses libcotime's UTC, whose bound covers a change of rate.
+
+**How long it lasts.** The scripted kernel was run with stretches of 12 s, and a feed that carries the last look forward at its rate, as the agent does. From 20 to 500 ppm, the clock was over 1 µs off for up to 1.0 s with 0.7.0's settings, and 0.8 s with today's.
+With `makestep 0.000001 -1` it was 0.14 s at most, and the tests of slews and of a pause in a VM passed, once each.
+
+**A lower threshold for steps** was then run against noise, with four seeds of two minutes each. A cell of steady running has the worst error in µs, and the number of steps.
+
+| `makestep`, µs | noise of 250 ns | 300 ns | 400 ns | over 1 µs after a slew of 20 to 500 ppm, s | steps in slews of 20 ppm |
+|---|---|---|---|---|---|
+| **2** | 0.79, 0 | 0.95, 0 | 1.27, 0 | 0.76 | 0 |
+| 1.5 | | 0.95, 0 | 1.48, 2 | 0.49 | 0 |
+| 1.25 | | 0.95, 0 | 1.76, 25 | 0.34 | 39 |
+| 1 | 0.79, 0 | 1.32, 15 | 1.70, 140 | 0.11 | 156 |
+
+At 1 µs, noise that the clock rides out today steps it, and takes it over 1 µs. The values between make the same trade with more noise. Each widens the error of a steady clock, and lets noise step it either way, to shorten an error that is under 2 µs by then.
+So 2 µs stays. chronyd has only steps and slews, and its shortest slew is fixed at 1 s, so nothing is left to try. The manual says 1 s, where 0.7.0's "about 0.2 s" counted only the time until the step.
+
+**Tests.** In tests/agent/test_chrony.py, `test_the_system_clock_stays_within_1us_when_the_hosts_rate_changes_by_10_ppm`. `test_the_system_clock_stays_within_1us_in_a_faster_slew` is expected to fail, by under 0.1 µs for each ppm and for under 1 s.
+`test_the_noise_of_a_slow_path_does_not_step_the_system_clock` guards the threshold.

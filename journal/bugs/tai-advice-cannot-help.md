@@ -8,4 +8,4 @@
 
 **Fix.** The doctor and the manual name both flags, and a way to set the offset without them.
 
-**Test.** `test_the_advice_on_a_missing_tai_offset_names_what_linuxptp_needs` in tests/utc/test_source.py.
+**Test.** `test_the_advice_on_a_missing_tai_offset_names_what_linuxptp_needs` in tests/daemon/utc/test_source.py.

@@ -10,4 +10,4 @@
 
 We first asked only this look. But in the last second of the day a correction gives just the values that the repeated second gives, so the real leap would then have come unannounced.
 
-**Test.** `Leap.IsNotMistakenForACorrectionOfTheTaiOffsetBeforeIt`, in tests/utc/calendar_test.cpp.
+**Test.** `Leap.IsNotMistakenForACorrectionOfTheTaiOffsetBeforeIt`, in tests/daemon/utc/calendar_test.cpp.

@@ -8,7 +8,7 @@ The manual says that `cotime vms` names a VM as at risk if an edit since `attach
 
 ## Cause
 
-The pmem device is an argument to QEMU, so libvirt takes its slot for free. `hazard_of` (src/vm/attached_vms.cpp) checks the machine type and the memory, but not the slot.
+The pmem device is an argument to QEMU, so libvirt takes its slot for free. `hazard_of` (src/hypervisor/attached_vms.cpp) checks the machine type and the memory, but not the slot.
 
 ## Fix
 

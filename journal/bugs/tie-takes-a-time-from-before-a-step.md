@@ -11,11 +11,11 @@
 | The exchange stalled, and its bound reaches past the old tie's time | 25 ms |
 | A dated marker came just before the step, and an undated one after the exchange | 200 ms |
 
-**Cause.** Both took a time that the host had once passed for one that it has passed now. `tie_by_bound` in src/clock/terms.cpp kept the old tie's time unless the bound refuted it. `retie` took the region's last date at every marker, however old.
+**Cause.** Both took a time that the host had once passed for one that it has passed now. `tie_by_bound` in src/clock/page/terms.cpp kept the old tie's time unless the bound refuted it. `retie` took the region's last date at every marker, however old.
 
 **Fix.** A tie whose counter still lies ahead is carried back to the present. On a reference that can step, a date that the entry has met ties nothing at a later marker. Under a new alarm it still does, since that brings its own allowance or a later time.
 No history of 900,000 loses order now, with the other faults or without them.
 
 **Cost.** After such a stalled exchange, a marker puts the clock ahead by the exchange's bound, and by no more than the allowance would have.
 
-**Test.** `Alarms.AStalledExchangeAfterAStepBackKeepsOrderAtAMarker` and `Alarms.ADateFromBeforeAStepBackTiesTheClockAtNoLaterMarker`, in tests/clock/alarms_test.cpp.
+**Test.** `Alarms.AStalledExchangeAfterAStepBackKeepsOrderAtAMarker` and `Alarms.ADateFromBeforeAStepBackTiesTheClockAtNoLaterMarker`, in tests/clock/page/alarms_test.cpp.

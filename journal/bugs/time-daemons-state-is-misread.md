@@ -27,4 +27,4 @@
 
 It costs one more question to ptp4l, and up to a Sync interval before the first `following`. phc2sys itself was not run, since it needs a card's clock.
 
-**Test.** tests/utc/test_ptp4l.py and test_chronyd.py run the real programs. See also `TimeDaemonsWord` and `SyncWatch` in tests/utc/time_daemon_test.cpp, and `test_a_guests_chronyd_is_told_when_the_hosts_source_is_lost`.
+**Test.** tests/daemon/utc/test_ptp4l.py and test_chronyd.py run the real programs. See also `TimeDaemonsWord` and `SyncWatch` in tests/daemon/utc/time_daemon_test.cpp, and `test_a_guests_chronyd_is_told_when_the_hosts_source_is_lost`.

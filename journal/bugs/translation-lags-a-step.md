@@ -8,4 +8,4 @@
 
 **Why no fix is possible.** Take two histories that are equal until a step, which only one has. Until something on the host has run and written to the region, the guest's memory is the same in both. So it gives both one answer, and no finite bound covers a step of any size. A quicker look would shorten the time, but not end it.
 
-**Test.** `Step.LeavesNoWrongTranslationBeforeTheNextLook` in tests/utc/calendar_test.cpp, expected to fail. It also holds the product to the 20 ms.
+**Test.** `Step.LeavesNoWrongTranslationBeforeTheNextLook` in tests/daemon/utc/calendar_test.cpp, expected to fail. It also holds the product to the 20 ms.

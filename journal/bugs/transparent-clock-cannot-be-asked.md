@@ -13,4 +13,4 @@
 No question can tell them apart. In linuxptp 3.1.1, `e2e_event` also serves the socket, and has no path that replies. A management message is forwarded or dropped.
 Even a daemon that knew the clock's type could not say whether it has a grandmaster, so it would still have to warn that it cannot tell.
 
-**Test.** `test_no_question_gets_onto_the_network_through_a_transparent_clock` in tests/utc/test_ptp4l.py. `test_a_transparent_clock_is_no_fault` is expected to fail.
+**Test.** `test_no_question_gets_onto_the_network_through_a_transparent_clock` in tests/daemon/utc/test_ptp4l.py. `test_a_transparent_clock_is_no_fault` is expected to fail.

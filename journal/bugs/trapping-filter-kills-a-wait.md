@@ -8,4 +8,4 @@
 
 **Fix.** `BlockedSignals` leaves all six signals of that kind open. The agent's threads use it too.
 
-**Test.** `BlockedSignals.LeaveAThreadItsOwnFaults`, in tests/clock/wait_test.cpp.
+**Test.** `BlockedSignals.LeaveAThreadItsOwnFaults`, in tests/clock/page/wait_test.cpp.

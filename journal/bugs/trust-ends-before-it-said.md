@@ -20,4 +20,4 @@ The reader also allows 4 ns for rounding. On a shared oscillator each nanosecond
 
 **Cost.** On UTC or TAI, or for a limit under 1 µs, the time given is up to a third shorter.
 
-**Test.** `Promise.RoundsWithNoExchangeKeepTheBoundWithinWhatWasSaid`, in tests/sync/policy_test.cpp. `Cycle.SaysHowLongItStaysTrusted` has the reader's side.
+**Test.** `Promise.RoundsWithNoExchangeKeepTheBoundWithinWhatWasSaid`, in tests/servo/sync/policy_test.cpp. `Cycle.SaysHowLongItStaysTrusted` has the reader's side.

@@ -28,4 +28,20 @@ Each figure is of one run. In all of them, every guest was SYNCED within 1.9 s o
 
 It passes the test of 94%, but has not been run on full hosts or in crowds. That is what is left to do. At 94%, guests took over 3 s to be SYNCED with a first version.
 
-**Tests.** tests/host/test_stopped_controllers.py holds the 85%. Its case of 94% is expected to fail.
+**At 8 kHz it also came at 85%, now and then.** The test of that failed once in CI, with a stop of 32 ms. In twelve runs of 6 s by `experiments/real_time_responders/shares.py` it never came, with 0.7.0, with the spot checks or with no cotime.
+Normal tasks had 15% of a core with no cotime, and 12% with either release. The daemon took 7% at a real-time priority, partly out of the controller's work, and the agents took none. But at 88% there were three stops in 4 s, and with no cotime there was none below 93%.
+
+A trace showed why. A gap then lasts about 15 µs, and each system call of a cold responder takes one. So a turn that should last 25 µs filled ten gaps. It was charged 500 µs at most, the next call cut its rest short, and the next turn began at once.
+In the worst quarter of a second, normal tasks got a tenth of the gaps. The slower the machine, the more gaps a turn needs.
+
+| attempt | result |
+|---|---|
+| After a call, sleep off the debt | The way into that sleep takes gaps too. Normal tasks began 46% of the gaps in the worst quarter second, against 30% |
+| Refuse calls while 0.7 ms of rest is owed, and charge a turn for up to 1 ms | 67%. But busy guests beside 1 kHz loops got 40, 23 and 55 rounds a second, against 42, 44 and 54 |
+| The same, refusing only from 5 ms | Those guests lost nothing. But at 89%, on a noisy machine, there were 9, 10 and 4 stops in 8 s, against 13, 10 and 13 |
+| **Charge for every gap, by the kernel's count of the responder's waits, and refuse calls from 4 ms** | Kept. [The figures](../cheap-round-figures.md#the-second-round-of-changes) compare it with 0.7.0 |
+
+That rule leaves a turn that fits in one gap as it was, so the case of 94% at 1 kHz stays open. With it, 24 runs of 10 s at 85% and 8 kHz had no stop, and normal tasks always had 11% or more. At 94% and 1 kHz, 31 runs of 36 had one or more, so that test now waits for up to 100 s.
+We did not take the allowance for this, since it aims at 6% for normal tasks, which is no margin.
+
+**Tests.** tests/daemon/test_stopped_controllers.py holds the 85%. Its case of 94% is expected to fail.

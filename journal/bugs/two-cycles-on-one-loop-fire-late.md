@@ -28,3 +28,6 @@ Under asyncio, where it was found, 1.4% were LATE.
 A wait that returned at once instead would need a result that today's programs take for lost trust or a signal.
 
 **Test.** `Cycle.DoesNotLengthenItsLeadByTheWaitForAnEarlierCycle`. `Cycle.RingsWithinTheWaitForAnEarlierTickOfTheSameLoop` is expected to fail.
+That one passed only with the first two forms, which did more harm than the bug. It still asserts that the rings come in the order of their ticks.
+
+Both tests once read the machine's clocks, as did `Cycle.SleepsForALoopThatWasTooBusyToSleepBeforeTheRing`, which 105 µs of further CPU time could fail. Their threads now get scripted ones.

@@ -8,4 +8,4 @@
 
 **Fix.** Each choice is checked, and the last has the whole UUID. The choice and its record are made under one lock. A hash of the UUID was turned down: it would rename existing guests, whose calibration goes by name.
 
-**Tests.** `Hook.VmsWhoseNamesAndUuidsLookAlikeKeepTheirOwnRegions`, in tests/vm/hook_test.cpp.
+**Tests.** `Hook.VmsWhoseNamesAndUuidsLookAlikeKeepTheirOwnRegions`, in tests/hypervisor/hook_test.cpp.

@@ -8,7 +8,7 @@ A drop-in with the key `identty` was saved while daemon and agent ran. `--sleep-
 
 ## Cause
 
-Both `run` functions call `parse_settings` before they look at `--sleep-hook` (src/host/main.cpp, src/guest/main.cpp). It throws at any syntax error, unknown key or bad value in any file, though the hook needs only `regions`, `name` and `clock`. `--check-vcpus` goes the same way. The hooks also follow the files and not the running program, so an edit to one of those three keys misleads them until the restart.
+Both `run` functions call `parse_settings` before they look at `--sleep-hook` (src/daemon/main.cpp, src/agent/main.cpp). It throws at any syntax error, unknown key or bad value in any file, though the hook needs only `regions`, `name` and `clock`. `--check-vcpus` goes the same way. The hooks also follow the files and not the running program, so an edit to one of those three keys misleads them until the restart.
 
 ## Fix
 
@@ -20,4 +20,4 @@ The guest's hook now also raises its marker if the page has been deleted, if its
 
 ## Tests
 
-`test_the_sleep_hook_takes_the_bound_away_despite_a_typo` and `test_the_sleep_hook_finds_a_running_program_whose_paths_were_edited_since`, in tests/config/test_mistakes.py.
+`test_the_sleep_hook_takes_the_bound_away_despite_a_typo` and `test_the_sleep_hook_finds_a_running_program_whose_paths_were_edited_since`, in tests/common/config/test_mistakes.py.

@@ -8,4 +8,4 @@
 
 **Fix.** The daemon and the agent set their own umask. The tool gives the folder of regions and the hook's records fixed modes, and leaves its umask alone for the user's own files.
 
-**Tests.** `test_modes_do_not_depend_on_the_umask`, in tests/host/test_inherited_state.py. `test_the_hooks_records_have_their_own_modes`, in tests/host/test_lesser_users.py.
+**Tests.** `test_modes_do_not_depend_on_the_umask`, in tests/daemon/test_inherited_state.py. `test_the_hooks_records_have_their_own_modes`, in tests/daemon/test_lesser_users.py.

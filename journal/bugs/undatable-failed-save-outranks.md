@@ -28,7 +28,7 @@ Three narrower rules for the version fall short:
 
 The cost is that versions have 13 digits, and no longer count saves.
 
-The tests are `FailedSaves`, `UndatedFailedSaves` and `History.NorDo*` in tests/store/histories_test.cpp. They compare the values, in both copies.
+The tests are `FailedSaves`, `UndatedFailedSaves` and `History.NorDo*` in tests/storage/store/histories_test.cpp. They compare the values, in both copies.
 
 ## What nothing can order
 

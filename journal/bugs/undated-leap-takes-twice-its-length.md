@@ -9,7 +9,7 @@ A date on another timescale counts as none. A tester restarted the daemon with a
 
 **A limit,** stated in docs/reference/promises.md. Order needs the leap, so no clock can be SYNCED before the reference has caught up with it: see [unseen-counters.md](../unseen-counters.md). A clock that stood still would halve the wait, but not bound it, and would stop every timer that runs on it. `cotime new-epoch` ends the wait.
 
-**Test.** `Leads.FromALeapUnderAnUndatedMarkerAreGoneWithinThreeSeconds`, in tests/sync/leads_test.cpp, is expected to fail.
+**Test.** `Leads.FromALeapUnderAnUndatedMarkerAreGoneWithinThreeSeconds`, in tests/servo/sync/leads_test.cpp, is expected to fail.
 
 **Narrowed by the [ceiling](../ceiling.md).** Any marker now holds the clock at the ceiling, dated or not, so only a leap that has been read is slewed away. `Leads.FromALeapWithNoMarkerAreGoneWithinThreeSeconds` is expected to fail.
 

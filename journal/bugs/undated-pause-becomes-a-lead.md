@@ -12,6 +12,6 @@ It stood 2.1 s ahead, and SYNCED took 4.1 to 4.2 s, in two runs of two. With no 
 
 **Open.** No fix keeps order: [unseen-counters.md](../unseen-counters.md) has the proof. Capping the lead at 100 ms would set the clock back by the leap, where there was one.
 
-**Test.** `Leads.DoNotCountAPauseUnderAnUndatedMarker`, in tests/sync/leads_test.cpp, is expected to fail.
+**Test.** `Leads.DoNotCountAPauseUnderAnUndatedMarker`, in tests/servo/sync/leads_test.cpp, is expected to fail.
 
 **Closed by the ceiling.** A marker now holds the clock at the [ceiling](../ceiling.md), or a quantum above its date. No tie is kept, so nothing can age into a lead. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -8,6 +8,6 @@
 
 **Open.** Any smaller allowance sets a fast counter's clock back: see [unseen-counters.md](../unseen-counters.md).
 
-**Test.** `Leads.AreAThousandthOfTheOutageThoughTheRateWasNeverMeasured`, in tests/sync/leads_test.cpp, is expected to fail.
+**Test.** `Leads.AreAThousandthOfTheOutageThoughTheRateWasNeverMeasured`, in tests/servo/sync/leads_test.cpp, is expected to fail.
 
 **Closed by the ceiling.** A marker now holds the clock at the [ceiling](../ceiling.md), or a quantum above its date. No tie is kept, so nothing can age into a lead. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -8,7 +8,7 @@ Found by the tester of the operator's tools, on the programs of 0.4.0.
 
 ## Cause
 
-`Table::argument` prints a number back as text for every key that is no path (src/config/toml_file.cpp, `apply_file` in src/config/command_line.cpp).
+`Table::argument` prints a number back as text for every key that is no path (src/common/config/toml_file.cpp, `apply_file` in src/common/config/command_line.cpp).
 
 ## Fix
 
@@ -16,4 +16,4 @@ Found by the tester of the operator's tools, on the programs of 0.4.0.
 
 ## Tests
 
-`test_a_name_without_quotes_is_kept_as_typed`, in tests/config/test_mistakes.py.
+`test_a_name_without_quotes_is_kept_as_typed`, in tests/common/config/test_mistakes.py.

@@ -12,4 +12,4 @@ In a stream of commands across many stops, 49 of 2,398 exited 3 though the agent
 **Fix.** The control client tells when a request is sure to be unread: it could not connect, could not send, or the connection was reset, which a local socket is only if its peer closes with something unread. The command then exits 2.
 In the same stream, none of 2,267 exited 3. If an agent is killed after it has read the request, nobody can tell; that stays exit code 3, and the message says to run the command again.
 
-**Test.** `test_no_consent_stands_if_the_agent_stops_before_it_has_read_one`, in tests/guest/test_epochs.py.
+**Test.** `test_no_consent_stands_if_the_agent_stops_before_it_has_read_one`, in tests/agent/test_epochs.py.

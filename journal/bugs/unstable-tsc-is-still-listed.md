@@ -11,4 +11,4 @@ The start, the running watch, the hook and `cotime qualify` share that one funct
 
 Asking for `tsc` as the *current* source would refuse sound guests on kvm-clock. The kernel's log has the verdict in words, but the programs may not read it.
 
-**Tests.** `CounterIsRefusedThoughAKernelWithAPeriodicTickStillListsIt` in tests/platform/machine_test.cpp, and `test_nothing_is_served_once_the_kernel_has_withdrawn_the_tsc` in tests/host/test_machine.py.
+**Tests.** `CounterIsRefusedThoughAKernelWithAPeriodicTickStillListsIt` in tests/common/platform/machine_test.cpp, and `test_nothing_is_served_once_the_kernel_has_withdrawn_the_tsc` in tests/daemon/test_machine.py.

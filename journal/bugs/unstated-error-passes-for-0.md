@@ -16,7 +16,7 @@
 | systemd-timesyncd 252 | 0 | 0 | cleared; `STA_PLL` set, except at a step | every 32 to 2,048 s |
 
 **Fix.** A maximum that is nothing but the kernel's growth on top of 0 is no error. It is the age of the daemon's last word. And a word runs out after eight of the writer's intervals:
-of 1 s for one that states no error and uses no phase-locked loop, and otherwise of 1,024 s. A stated error is rounded up. ntpd's first write counts as no word. It is all in src/host/time_daemon.cpp, so every view gets it.
+of 1 s for one that states no error and uses no phase-locked loop, and otherwise of 1,024 s. A stated error is rounded up. ntpd's first write counts as no word. It is all in src/daemon/utc/time_daemon.cpp, so every view gets it.
 
 | option | why not |
 |---|---|
@@ -29,4 +29,4 @@ of 1 s for one that states no error and uses no phase-locked loop, and otherwise
 **What is left.** Every doubt errs towards unbounded or not synchronized. But a program that copies a network card's clock goes on writing when that card has lost its grandmaster, and nothing in the kernel differs.
 `phc2sys -a -r` stops, by its source. For the others only ptp4l knows, and its management socket is not asked yet. The fix was tested on these values, and not again with real ptp4l.
 
-**Tests.** tests/utc/time_daemon_test.cpp, and tests/utc/test_standing.py for `now`, `status`, `doctor` and the metrics.
+**Tests.** tests/daemon/utc/time_daemon_test.cpp, and tests/daemon/utc/test_standing.py for `now`, `status`, `doctor` and the metrics.

@@ -8,10 +8,10 @@ A dropout began at 04:38:00.933917927. With `--until` a millisecond later, the c
 
 ## Cause
 
-`parse_moment` deletes the decimals (src/cli/period.cpp), which moves the end of the period back by up to a second.
+`parse_moment` deletes the decimals (src/tools/cli/period.cpp), which moves the end of the period back by up to a second.
 
 ## Fix
 
 Decimals are kept. As the end of a period, a time takes in all of its last decimal, since that is how the list prints it.
 
-The test is in tests/cli/test_operator_bugs.py.
+The test is in tests/tools/cli/test_operator_bugs.py.

@@ -9,4 +9,4 @@ A guest that was vouched for, and had lost its bound to a marker, began the epoc
 
 **Fix.** By the [one rule for consent](../consent.md#how-long-a-consent-stands): only a round that had an exchange finds a consent needless, and only if the clock is surely less than a second ahead. A stalled exchange may leave that open.
 
-**Tests.** `test_consent_in_an_outage_stands_in_a_guest_that_nobody_vouches_for`, in tests/clock/test_faults_together.py, `Epochs.OnlyAnExchangeShowsThatConsentIsNeedless` and `Epochs.AStalledExchangeDoesNotShowIt`.
+**Tests.** `test_consent_in_an_outage_stands_in_a_guest_that_nobody_vouches_for`, in tests/clock/page/test_faults_together.py, `Epochs.OnlyAnExchangeShowsThatConsentIsNeedless` and `Epochs.AStalledExchangeDoesNotShowIt`.

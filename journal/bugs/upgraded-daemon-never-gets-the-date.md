@@ -16,4 +16,4 @@ A date for an undated record is news, on either disk and in either mailbox.
 
 A record that an agent of 0.4.0 drafted has no date anywhere, and is still ranked by its version. Ranking it below every dated one would lose the saves that are acknowledged after a downgrade.
 
-The test is in tests/store/dates_test.cpp.
+The test is in tests/storage/store/dates_test.cpp.

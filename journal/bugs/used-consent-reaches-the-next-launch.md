@@ -18,6 +18,6 @@ So a paused VM whose region is deleted or cut short needs its consent again. `Ho
 
 **Where else.** `--all` takes the same path. The guest's own file ends with its epoch. Consent in advance is written anew at each launch.
 
-**Tests.** `Hook.OnlyAConsentThatHasHadNoAnswerReachesTheNextLaunch`, and `test_a_consent_that_is_used_after_its_command_has_ended_leaves_no_file` in tests/guest/test_epochs.py.
+**Tests.** `Hook.OnlyAConsentThatHasHadNoAnswerReachesTheNextLaunch`, and `test_a_consent_that_is_used_after_its_command_has_ended_leaves_no_file` in tests/agent/test_epochs.py.
 
 **Cost.** The daemon's main thread loads one more word of each region at each turn.

@@ -14,4 +14,4 @@ All users shared one listen queue, and were told apart only after `accept`.
 
 Owners have a second socket, of mode 0600, which the tool tries first. Other users' connections are taken 4 ms apart. They can still crowd out each other, and a tool of 0.4.0 knows only the first socket.
 
-The tests are in tests/control/test_sockets.py. Its fuzzer also found that the readers' socket left a client that wrote to it waiting; it now hangs up after the loan.
+The tests are in tests/common/control/test_sockets.py. Its fuzzer also found that the readers' socket left a client that wrote to it waiting; it now hangs up after the loan.

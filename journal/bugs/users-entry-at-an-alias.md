@@ -8,4 +8,4 @@
 
 **Fix.** The draft has a random name, and takes the place of whatever has the alias in one step. Access is granted through the region's own name.
 
-**Tests.** `test_a_users_entry_at_an_alias_changes_nothing_for_a_vm`, in tests/host/test_lesser_users.py.
+**Tests.** `test_a_users_entry_at_an_alias_changes_nothing_for_a_vm`, in tests/daemon/test_lesser_users.py.

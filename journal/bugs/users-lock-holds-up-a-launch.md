@@ -8,4 +8,4 @@
 
 **Fix.** Both use `regions::FolderLock`: a file of mode 0600, and a wait with a limit.
 
-**Tests.** `test_no_lock_that_a_user_can_take_holds_up_a_launch`, in tests/host/test_lesser_users.py.
+**Tests.** `test_no_lock_that_a_user_can_take_holds_up_a_launch`, in tests/daemon/test_lesser_users.py.

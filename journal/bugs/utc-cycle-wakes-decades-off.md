@@ -8,4 +8,4 @@
 
 **Fix.** The reference's reading stays. A reading on the cycle's timescale has a type of its own, and carries its run. The two other returns that clear a tick were right.
 
-**Test.** `CycleOnScale.ASecondDisruptionWithinAPeriodWakesOnTheReferenceAndEndsNoSchedule`, in tests/utc/cycle_test.cpp. It showed both faults before the fix.
+**Test.** `CycleOnScale.ASecondDisruptionWithinAPeriodWakesOnTheReferenceAndEndsNoSchedule`, in tests/daemon/utc/cycle_test.cpp. It showed both faults before the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** The counter notes where the host's boot lies on the reference, and moves its times when that moves. The offsets to UTC would not do, since `tai` steps together with UTC.
 
-**Test.** `test_a_dropout_keeps_its_length_and_ages_when_the_reference_is_changed_or_set` in tests/utc/test_restarts.py.
+**Test.** `test_a_dropout_keeps_its_length_and_ages_when_the_reference_is_changed_or_set` in tests/daemon/utc/test_restarts.py.

@@ -15,4 +15,4 @@
 
 A step of the system clock during an alarm is no longer counted in `steps`, and no longer suspends the limit for 10 s.
 
-**Tests.** `Reference.AnAlarmEndsEveryClaimAtTheLastLook` in tests/utc/steering_test.cpp, and `test_no_deadline_has_a_bound_while_the_host_suspends` in tests/utc/test_hosts.py.
+**Tests.** `Reference.AnAlarmEndsEveryClaimAtTheLastLook` in tests/daemon/utc/steering_test.cpp, and `test_no_deadline_has_a_bound_while_the_host_suspends` in tests/daemon/utc/test_hosts.py.

@@ -17,4 +17,4 @@
 
 **Cost.** Readings that are taken while the reference passes that stretch again have no UTC bound either: at most 1 s.
 
-**Test.** `Reference.AStretchThatCameTwiceHasNoBound`, in tests/utc/steering_test.cpp, with and without a restart.
+**Test.** `Reference.AStretchThatCameTwiceHasNoBound`, in tests/daemon/utc/steering_test.cpp, with and without a restart.

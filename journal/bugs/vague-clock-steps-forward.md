@@ -4,7 +4,7 @@
 
 **How it showed.** A boot's first exchange was stalled for 218 ms, so the clock was set with a bound that wide. It then went forward in steps of some milliseconds, in HOLDOVER, with a true bound. That happened 358 times on 3,000 very crowded hosts. The manual allows such steps only while there is no bound.
 
-**Cause.** `judge` in src/clock/terms.cpp lifted a clock whose bound was over 100 ms to 200 ms below each time that the host published. It did so because a clock that the host has left behind was lifted that far, and [fell back](later-signal-erases-an-earlier-one.md) when a wider bound came to cover the lag.
+**Cause.** `judge` in src/clock/page/terms.cpp lifted a clock whose bound was over 100 ms to 200 ms below each time that the host published. It did so because a clock that the host has left behind was lifted that far, and [fell back](later-signal-erases-an-earlier-one.md) when a wider bound came to cover the lag.
 
 **Fix.** That rule is deleted, with its check in the quick read. A clock that is left behind is now lifted no further than what it will show when its bound covers the host's time again. So there is nothing to fall back from, and a clock with a bound is never lifted.
 A search by halves finds that value. The formula `host - 2 x bound` would be simpler, but falls as the host's time rises, once the bound grows at over half speed.

@@ -8,4 +8,4 @@
 
 **Fix.** It waits if an agent's lock file lies beside the path, and names the cause at its timeout. `cotime run` shares that. Any other file is still refused at once.
 
-**Test.** `test_it_waits_for_the_agent_to_replace_a_page_that_is_cut`, in tests/run/test_wait.py.
+**Test.** `test_it_waits_for_the_agent_to_replace_a_page_that_is_cut`, in tests/library/run/test_wait.py.

@@ -15,4 +15,4 @@
 
 **Cost.** Two small writes to shared memory for a look that finds an incident. The file ends with the host's boot, and holds 128 incidents of a guest.
 
-**Test.** `test_the_next_daemon_logs_what_the_disk_never_took`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_the_next_daemon_logs_what_the_disk_never_took`, in tests/tools/cli/test_gaps_in_the_record.py.

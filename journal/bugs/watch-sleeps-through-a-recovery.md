@@ -8,4 +8,4 @@
 
 **Fix.** It rings within 100 ms then, as a cycle's descriptor does.
 
-**Test.** `test_a_watch_with_a_long_interval_finds_the_recovery_that_its_next_notice_needs`, in tests/clock/library/test_watch.py.
+**Test.** `test_a_watch_with_a_long_interval_finds_the_recovery_that_its_next_notice_needs`, in tests/library/api/test_watch.py.

@@ -17,4 +17,4 @@ These were weighed, and not tried.
 | Wait less for the disk | A slow disk would lose the last save |
 | Beat during those waits | It looks right, but changes every stop to mend a message and an exit status |
 
-**Test.** `test_an_agent_stops_cleanly_beside_a_disk_that_hangs`, in tests/store/test_ailing_disks.py.
+**Test.** `test_an_agent_stops_cleanly_beside_a_disk_that_hangs`, in tests/storage/store/test_ailing_disks.py.

@@ -8,4 +8,4 @@
 
 **Tried.** 6ce26821 heeded chronyd only after the daemon had seen the rate change. That spares this host, but brought back the false bound at the end of such a slew, which is worse. `time_source = "off"` avoids it.
 
-**Test.** `SteeredRate.NorDoesOneBesideAnotherProgramsCorrection` is expected to fail.
+**Test.** `SteeredRate.AWatchingChronydWidensNothingBesideAnotherProgramsCorrection` is expected to fail.

@@ -11,4 +11,4 @@ The next upgrade logged `found_wrong`, which is a critical alert. The counter ha
 
 **Cost.** If the stretch was wrong, [it goes unreported](lost-page-hides-a-wrong-stretch.md). Its stamps stay unbounded.
 
-**Tests.** `test_the_way_back_and_an_upgrade_call_no_right_reading_wrong`, in tests/packaging/test_mixed_consent.py, and `test_a_lost_region_and_then_a_lost_page_call_no_right_reading_wrong`, in tests/clock/test_questioned_bounds.py.
+**Tests.** `test_the_way_back_and_an_upgrade_call_no_right_reading_wrong`, in tests/packaging/test_mixed_consent.py, and `test_a_lost_region_and_then_a_lost_page_call_no_right_reading_wrong`, in tests/clock/page/test_questioned_bounds.py.

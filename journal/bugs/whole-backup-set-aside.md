@@ -8,10 +8,10 @@ Version 3 was acknowledged, and the host's store was backed up with `VACUUM INTO
 
 ## Cause
 
-Such a backup is not in WAL mode, so the `PRAGMA journal_mode = WAL` of every opening has to write, and fails with SQLITE_READONLY. `DatabaseError::damaged` counts that as damage (src/store/database.cpp), and `LocalStore::read` returns before it has read a row.
+Such a backup is not in WAL mode, so the `PRAGMA journal_mode = WAL` of every opening has to write, and fails with SQLITE_READONLY. `DatabaseError::damaged` counts that as damage (src/storage/store/database.cpp), and `LocalStore::read` returns before it has read a row.
 
 ## Fix
 
 An error on a database whose file, log or folder the program may not write is never damage, and the journal mode of such a one is left alone. Its records are read and served. Saves fail, and say why.
 
-The test is in tests/store/test_state_folders.py.
+The test is in tests/storage/store/test_state_folders.py.

@@ -48,4 +48,4 @@ The limit therefore depends on how late rounds come. The tester of this fix mark
 - Waiving the rules under any envelope, by the margin that 2 s of evidence could give. Guests near that edge took 2.9 s, and the default envelope would have let in paths that it keeps out today.
 - Refusing a setting that can never give SYNCED. That depends on the path and on the host's steering limit, and such a guest still gives a true bound, which is all that some users want.
 
-**Test.** `ShortMargin.IsSyncedWithinThreeSecondsUnderAWideEnvelope`, in tests/sync/leads_test.cpp, and tests/sync/wide_envelope_test.cpp.
+**Test.** `ShortMargin.IsSyncedWithinThreeSecondsUnderAWideEnvelope`, in tests/servo/sync/leads_test.cpp, and tests/servo/sync/wide_envelope_test.cpp.

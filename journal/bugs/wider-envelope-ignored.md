@@ -9,4 +9,4 @@
 **Fix.** Nothing is read back. An agent with no evidence under its own settings withdraws the page's bound in its first round. The worst SYNCED error in that case is now 612 ns.
 The cost is one dropout and one disruption at a restart with another envelope or other floors.
 
-**Test.** `Assumptions.OtherSettingsWithdrawTheBoundAtOnce` and the three after it, in tests/sync/assumptions_test.cpp.
+**Test.** `Assumptions.OtherSettingsWithdrawTheBoundAtOnce` and the three after it, in tests/servo/sync/assumptions_test.cpp.

@@ -11,3 +11,6 @@
 **Where else.** A handover under a running agent already counted so. The soaks' wrong causes were of two other kinds. `found_wrong` followed a jump whose marker had been cut away with its region, which is what such a jump looks like. `guest_stopped` and `region_deleted` followed a region that was deleted with the agent down.
 
 **Test.** `StatisticsTest.ABootCountsTowardsTheWidestBoundOnlyIfOldHandlesMayBeLeft`.
+
+**A bound that is found wrong** was left out too, as [a later soak](../soak.md#the-traces) showed. The old model loses its bound at once, and readers have none until the next takes over. The statistics saw only the two models.
+A wrong stretch now counts as unbounded. `StatisticsTest.TheWidestBoundIsOpenAfterABoundWasFoundWrongAndTakenBack` checks it.

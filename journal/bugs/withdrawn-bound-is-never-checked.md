@@ -9,7 +9,7 @@
 **A first fix** compared the new agent's first bound with the page's. That missed a first round with no answer, after which there was nothing to compare with.
 It also missed a first answer that was slow enough to fit the error, and a leap so long that the clock ran free, with no bound at all.
 
-**Fix.** A bound that ends with neither a marker nor a confirming exchange stays in question. `Inquest`, in src/clock/inquest.h, holds its model and its stretch, and hears each change of terms.
+**Fix.** A bound that ends with neither a marker nor a confirming exchange stays in question. `Inquest`, in src/clock/page/inquest.h, holds its model and its stretch, and hears each change of terms.
 A later bound that excludes it convicts it, as does an exchange that leaves the clock running free, or another timescale. An exchange whose bound is at most 500 ns wider acquits it.
 The same rule serves for [a lost region](lost-region-calls-right-readings-wrong.md).
 
@@ -23,5 +23,5 @@ A withdrawal that the page drops was offered again only while SYNCED. It now is 
 - Finding the last bounded entry in the page's history. That is written over after 32 s of an outage.
 - Keeping the question in the page. It was built so, but the agent's area has 128 bytes left, and two copies need 512.
 
-**Test.** `Stamps.LoseTheirBoundIfAnAgentWithOtherSettingsFindsThemWrong` and `Questions.*`, in tests/clock/stamp_test.cpp.
-`test_a_bound_that_is_withdrawn_in_an_outage_is_checked_after_it`, in tests/clock/test_questioned_bounds.py, has the real programs. tests/sync/unseen_test.cpp has the dropped withdrawal.
+**Test.** `Stamps.LoseTheirBoundIfAnAgentWithOtherSettingsFindsThemWrong` and `Questions.*`, in tests/clock/page/stamp_test.cpp.
+`test_a_bound_that_is_withdrawn_in_an_outage_is_checked_after_it`, in tests/clock/page/test_questioned_bounds.py, has the real programs. tests/servo/sync/unseen_test.cpp has the dropped withdrawal.

@@ -11,5 +11,5 @@
 Two options lost. Waiting for a look after every marker puts a second thread into each recovery. Having the timing thread look by itself makes it allocate, since it would list the CPUs.
 At first it asked with `access()` whether the notice exists, but that waits if the clock's folder is on a disk that hangs.
 
-**Test.** `test_a_hung_agent_whose_timing_thread_wakes_first_gives_no_bound_before_the_suspend`, in tests/host/test_machine.py, holds the main thread back, and fails every time without the fix.
+**Test.** `test_a_hung_agent_whose_timing_thread_wakes_first_gives_no_bound_before_the_suspend`, in tests/daemon/test_machine.py, holds the main thread back, and fails every time without the fix.
 With five copies side by side on 2 cores, the test that CI ran failed 3 times in 50 before the fix, and never in 50 after it.

@@ -8,4 +8,4 @@
 
 **Fix.** A udev rule leaves a file in /run when the module is loaded, and the taint counts from then on. Such writes are now also [refused by default](moved-tsc-is-seen-only-afterwards.md).
 
-**Test.** `AWrittenRegisterIsKnownAfterItsModuleIsGone`, in tests/platform/cpu_history_test.cpp, and the end of the first test in tests/packaging/test_vcpus.py.
+**Test.** `AWrittenRegisterIsKnownAfterItsModuleIsGone`, in tests/common/platform/cpu_history_test.cpp, and the end of the first test in tests/packaging/test_vcpus.py.

@@ -49,5 +49,5 @@ If the agent stops for good just after it has steered a lead at a guessed freque
 **Wrong guesses.** We first traced one case, from its last rounds only, and took it for a clock that could not have known where zero was. It had been proved to be behind 80 ms earlier.
 We then blamed the young frequency alone, but five of the 22 had a settled one. Our first count was one host of the 3,600: the search printed only two breaches of each mix, and those of [another bug](wide-bound-stands-further-ahead.md) hid the rest.
 
-**Tests.** `FreeClock.JustShortOfItsFirstProofStaysBehind` and `Boot.ALeadThatIsPaidBackAtAGuessedFrequencyDoesNotOvershoot`, in tests/sync/recovery_test.cpp, have one cause each.
+**Tests.** `FreeClock.JustShortOfItsFirstProofStaysBehind` and `Boot.ALeadThatIsPaidBackAtAGuessedFrequencyDoesNotOvershoot`, in tests/servo/sync/recovery_test.cpp, have one cause each.
 `test_a_young_clock_whose_exchanges_stall_does_not_overshoot`, in tests/sim/virtual/test_fleet.py, has both.

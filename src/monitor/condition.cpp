@@ -4,7 +4,7 @@
 #include <cmath>
 #include <thread>
 
-#include "records/marking.h"
+#include "protocol/records/marking.h"
 
 namespace cotime::monitor {
 namespace {
@@ -33,6 +33,11 @@ std::optional<Nanos> age_of(const std::atomic<std::int64_t>& date, const transpo
   if (!now || then == 0 || region.host_status.host_time_ns.load(std::memory_order_relaxed) == 0)
     return std::nullopt;
   return saturating_difference(*now, host_time(then));
+}
+
+std::optional<records::Release> release_of(const transport::GuestRegion& region, std::uint64_t agent_id) {
+  const auto version = region.agent_version.read();
+  return version && version->agent_id == agent_id ? std::optional{version->release} : std::nullopt;
 }
 
 }  // namespace
@@ -86,6 +91,7 @@ Condition condition_of(const transport::GuestRegion& region, bool alive, std::op
     report->error = kUnbounded;  // The page has a bound, but it is no longer the report's.
   }
   condition.report = report;
+  condition.release = release_of(region, report->agent_id);
   condition.overdue = std::max(past_booking(region, now).value_or(Nanos{}), Nanos{});
   condition.unserved = std::max(age_of(region.unserved_since_ns, region, now).value_or(Nanos{}), Nanos{});
   return condition;

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "transport/layout.h"
+#include "protocol/transport/layout.h"
 
 namespace cotime::monitor {
 
@@ -38,6 +38,7 @@ struct Condition {
   State state = State::kAbsent;
   // The last plausible report. Unless current(), only its counts still mean anything.
   std::optional<records::GuestReport> report;
+  std::optional<records::Release> release;  // Of the agent that wrote it. Empty before kFirstReleaseToSay.
   // Raised since that report, so readers no longer trust the page.
   bool marked = false;
   bool alarmed = false;
@@ -52,6 +53,8 @@ struct Condition {
   [[nodiscard]] bool current() const { return state >= State::kUnsynced; }
   [[nodiscard]] bool may_be_synced() const { return reported_margin > Nanos::zero(); }
   [[nodiscard]] bool synced() const { return current() && may_be_synced(); }
+  // Such an application has no bound, whatever the rest says of those that have followed to the new page.
+  [[nodiscard]] bool old_page_in_use() const { return report && report->all_followed == HostTime::max(); }
   [[nodiscard]] Nanos holdover_margin() const { return current() ? reported_margin : Nanos::zero(); }
   [[nodiscard]] Nanos coasting() const { return current() ? Nanos::zero() : reported_margin; }
 };

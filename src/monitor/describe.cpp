@@ -5,6 +5,7 @@
 #include <cmath>
 #include <string>
 
+#include "clock/page/clock_model.h"
 #include "monitor/shortfalls.h"
 
 namespace cotime::monitor {
@@ -28,6 +29,7 @@ json counts(const records::GuestReport& report) {
 }
 
 json assumptions(const records::GuestReport& report) {
+  const bool is_set = report.status != static_cast<std::int64_t>(clock::Status::kUnsynced);
   json widened = json::object();
   for (const auto& [setting, value] : widened_settings(report.sync)) {
     if (value > 0 && std::isfinite(value)) widened[std::string(setting)] = value;
@@ -36,6 +38,7 @@ json assumptions(const records::GuestReport& report) {
           {"pauses_vouched_by", monitor::name(report.vouching.pauses)},
           {"oscillator", monitor::name(oscillator_of(report))},
           {"oscillator_vouched_by", monitor::name(report.vouching.oscillator)},
+          {"uses_stated_rate", is_set && report.sync.clock_notes().uses_stated_rate == 1},
           {"floors_dropped", report.sync.floors_dropped != 0},
           {"widened", widened}};
 }
@@ -88,6 +91,10 @@ json measurements(const records::GuestReport& report) {
   return facts;
 }
 
+std::string clock_identity_text(std::uint64_t id) {
+  return fmt::format("{:06x}.{:04x}.{:06x}", id >> 40, id >> 24 & 0xFFFF, id & 0xFFFFFF);
+}
+
 }  // namespace
 
 std::string_view name(records::PauseVouching cause) {
@@ -115,6 +122,11 @@ std::array<std::pair<std::string_view, double>, 3> widened_settings(const record
            {"envelope_ramp_ppm_per_s", sync.widened_ramp_ppm_per_s}}};
 }
 
+std::string version_text(const std::optional<records::Release>& release) {
+  const records::Release shown = release.value_or(records::kFirstReleaseToSay);
+  return fmt::format("{}{}.{}.{}", release ? "" : "<", shown[0], shown[1], shown[2]);
+}
+
 json describe(const Condition& condition) {
   json guest{{"status", name(condition.state)},
              {"synced", condition.synced()},
@@ -122,8 +134,9 @@ json describe(const Condition& condition) {
              {"coasting_ns", condition.coasting().count()}};
   if (!condition.report) return guest;
   guest["marked"] = condition.marked;
+  if (condition.report->contested == 0) guest["version"] = version_text(condition.release);
   if (condition.silent_before_mark) guest["silent_before_mark"] = true;
-  if (condition.report->all_followed == HostTime::max()) guest["old_page_in_use"] = true;
+  if (condition.old_page_in_use()) guest["old_page_in_use"] = true;
   guest["page_lost"] = condition.report->page_lost != 0;
   guest["contested"] = condition.report->contested != 0;
   guest.update(assumptions(*condition.report));
@@ -148,6 +161,7 @@ json describe_daemon(bool serving, const std::optional<records::HostInfo>& host)
   json daemon{{"serving", serving},
               {"reference", serving && host ? name(host->reference) : "unknown"},
               {"shortfalls", shortfall_names(serving && host ? host->shortfalls : 0)}};
+  if (serving && host) daemon["may_change_epoch"] = host->may_change_epoch == 1;
   if (serving && host && host->read_time > Nanos{}) daemon["reference_read_ns"] = host->read_time.count();
   return daemon;
 }
@@ -159,12 +173,20 @@ json describe(const cotime_source& source) {
   constexpr std::array<std::string_view, 3> kPrograms{"none", "ptp4l", "chronyd"};
   json words{{"state", name_in(kStates, source.state)}, {"program", name_in(kPrograms, source.program)}};
   if (source.state != COTIME_SOURCE_FOLLOWING) return words;
-  words["id"] = source.program == COTIME_PROGRAM_PTP4L
-                    ? fmt::format("{:06x}.{:04x}.{:06x}", source.id >> 40, source.id >> 24 & 0xFFFF,
-                                  source.id & 0xFFFFFF)
-                    : fmt::format("{:08X}", source.id);
+  words["id"] = source.program == COTIME_PROGRAM_PTP4L ? clock_identity_text(source.id)
+                                                       : fmt::format("{:08X}", source.id);
   words["clock_class"] = source.clock_class;
   words["offset_ns"] = source.offset_ns;
+  return words;
+}
+
+json describe(const cotime_quality& quality) {
+  json words{{"unproved_error_ns", quality.unproved_error_ns}};
+  if (quality.grandmaster == 0) return words;
+  words.update({{"grandmaster", clock_identity_text(quality.grandmaster)},
+                {"clock_class", quality.clock_class},
+                {"clock_accuracy", quality.clock_accuracy},
+                {"accuracy_ns", quality.accuracy_ns}});
   return words;
 }
 
@@ -174,6 +196,7 @@ std::string source_text(const json& source) {
   if (state == "lost") return program + " says that it follows no source";
   if (state == "silent") return program + " does not answer";
   if (state == "bad_reply") return program + " gives a bad reply";
+  if (state == "unreachable" && program == "none") return "time daemon cannot be asked";
   if (state == "unreachable") return program + " does not run, or may not be asked";
   if (state != "following") return "its source is unknown";
   return fmt::format("{} says that it follows {} ({} {}, offset {} ns)", program, source.value("id", ""),

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "monitor/condition.h"
-#include "ptp/sample.h"
+#include "protocol/ptp/sample.h"
 
 namespace cotime::monitor {
 
@@ -18,6 +18,9 @@ namespace cotime::monitor {
 [[nodiscard]] std::array<std::pair<std::string_view, double>, 3> widened_settings(
     const records::SyncReport& sync);
 
+// Such as "0.8.0", or "<0.8.0" for an agent that is too old to say.
+[[nodiscard]] std::string version_text(const std::optional<records::Release>& release);
+
 // Always "status", "synced" and "holdover_margin_ns". Counts if there is a report, and measurements only if
 // it is current.
 [[nodiscard]] nlohmann::json describe(const Condition& condition);
@@ -28,6 +31,8 @@ namespace cotime::monitor {
 
 [[nodiscard]] nlohmann::json describe(const cotime_standing& host_clock);
 [[nodiscard]] nlohmann::json describe(const cotime_source& source);
+// Without `smp_synch`, which depends on who asks.
+[[nodiscard]] nlohmann::json describe(const cotime_quality& quality);
 [[nodiscard]] std::string source_text(const nlohmann::json& source);
 
 [[nodiscard]] nlohmann::json describe(const ptp::DiscardCounts& discards);

@@ -6,8 +6,8 @@
 #include <thread>
 #include <utility>
 
-#include "base/kernel_clocks.h"
-#include "regions/entries.h"
+#include "common/base/kernel_clocks.h"
+#include "protocol/regions/entries.h"
 
 namespace cotime::monitor {
 namespace {
@@ -15,8 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 using transport::GuestRegion;
 
-constexpr Nanos kLongestPeriod = 1s;    // Also limits how long a forged period can hold up a look.
-constexpr Nanos kDaemonPeriod = 250ms;  // The longest between its writes of either record.
+constexpr Nanos kLongestPeriod = 1s;  // Also limits how long a forged period can hold up a look.
 constexpr Nanos kGlance = 1ms;
 constexpr const char* kAllRefused = "all-refused";
 

@@ -17,6 +17,9 @@
 
 namespace cotime::monitor {
 
+// The longest between the daemon's writes of either of its records.
+constexpr Nanos kDaemonPeriod = std::chrono::milliseconds{250};
+
 struct NamedRegion {
   std::string name;
   const transport::GuestRegion* region = nullptr;
@@ -25,7 +28,7 @@ struct NamedRegion {
 // Is called before each pause of a wait, and may throw to end it.
 using Waiting = std::function<void()>;
 
-// For each region, whether the daemon publishes its time there.
+// For each region, whether the daemon or its standby publishes the time there.
 [[nodiscard]] std::vector<bool> are_served(const std::vector<NamedRegion>& regions,
                                            const Waiting& on_wait = {});
 

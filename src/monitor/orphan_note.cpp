@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "platform/whole_file.h"
-#include "regions/regions.h"
+#include "common/platform/whole_file.h"
+#include "protocol/regions/regions.h"
 
 namespace cotime::monitor {
 

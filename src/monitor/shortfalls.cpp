@@ -34,6 +34,15 @@ const std::array<ShortfallText, kShortfalls> kShortfallTexts{{
      "Stop whatever holds that port, or set `metrics` to a free one on an address of this host."},
     {"members", "cannot let the group that `members` names write the ceiling",
      "Put its user in that group, or keep the clock on a file system that has access control lists."},
+    {"memory_lock", "cannot lock its memory, so a shortage of memory can stall it",
+     "Let it make the system calls mlock and mlockall, and set its RLIMIT_MEMLOCK to unlimited, as the "
+     "packaged unit does."},
+    {"priority_limit", "may not take the real-time priority that it needs beside busy cores",
+     "Raise its RLIMIT_RTPRIO to `rescue_priority`, as the packaged unit does, or lower that setting."},
+    {"priority_cgroup",
+     "is refused a real-time priority that its limits allow, as in a cgroup with no real-time budget",
+     "If the kernel has CONFIG_RT_GROUP_SCHED, boot it with cgroup_disable=cpu, or let no unit turn on the "
+     "cpu controller. Otherwise let it make the system call sched_setscheduler."},
 }};
 
 void log_shortfalls() {

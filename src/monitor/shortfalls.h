@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "base/shortfalls.h"
+#include "common/base/shortfalls.h"
 
 namespace cotime::monitor {
 

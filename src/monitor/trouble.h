@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/shortfalls.h"
+#include "common/base/shortfalls.h"
 
 namespace cotime::monitor {
 

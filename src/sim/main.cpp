@@ -5,8 +5,8 @@
 #include <charconv>
 #include <optional>
 
-#include "base/errors.h"
-#include "config/command_line.h"
+#include "common/base/errors.h"
+#include "common/config/command_line.h"
 #include "sim/live/janitor.h"
 #include "sim/live/live_run.h"
 #include "sim/report/report.h"

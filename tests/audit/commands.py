@@ -1,8 +1,10 @@
 """Judges what commands and the host's standing said of a guest, by what its applications read meanwhile."""
 
 import json
+import subprocess
 
 import services
+from records import FIELDS, NOW
 from timeline import SLACK, Span, merged, outside
 
 # A reader may be this far from the edge of a dropout, since it sleeps between its bursts.
@@ -12,6 +14,8 @@ SOURCE_NOTICED = 3
 SOURCE_KEPT = 4
 # The record of `cotime audit` is written this often.
 UNWRITTEN = 6
+# A doubt reaches back to the record's last look.
+LOOK = 1
 
 
 def troubles(guest):
@@ -108,8 +112,28 @@ def judge_audit(guest, side, walls):
         elif stretch["verdict"] == "bad":
             guest.check("audit_bad", within(unwatched, at, until), at, said)
         else:
-            unknown = merged(unwatched + cut_short * (stretch["cause"] == "unconfirmed"))
+            unknown = unwatched
+            if stretch["cause"] == "unconfirmed":
+                drifted = [Span(span.at - LOOK, span.until + UNSEEN) for span in outages
+                           if span.touches(at, until) and has_drifted(guest, span)]
+                unknown = merged(unwatched + cut_short + drifted)
             guest.check("audit_knows", within(unknown, at, until), at, said)
+
+
+def has_drifted(guest, outage):
+    """Whether the clock surely got off by most of the bound that it had as the outage began.
+
+    An exchange that finds it beyond that bound confirms nothing. A reading's bracket hides some of the error.
+    """
+    span_ns = [str(guest.start_ns + round(second * 1e9)) for second in (outage.at, outage.until + UNSEEN)]
+    readings = []
+    for file in guest.folder.glob("*-first.rec"):
+        listed = subprocess.run([guest.inspector, file, *span_ns], capture_output=True, text=True, check=True)
+        records = (dict(zip(FIELDS, map(int, line.split()))) for line in listed.stdout.splitlines())
+        readings += [record for record in records if record["kind"] == NOW and record["error"] < 10**9]
+    first_bound = min((reading["error"] for reading in readings), default=0)
+    return any(max(-reading["offset"], reading["offset"] - reading["width"]) > first_bound / 2
+               for reading in readings)
 
 
 def judge_good(guest, at, until, said):

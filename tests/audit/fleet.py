@@ -99,6 +99,7 @@ def judge(file, *machines):
             for alerts, names in zip((may, must), alerts_for_guest(faults, guest, found["gaps"])):
                 alerts |= {(instance, str(guest), name) for name in names}
         kinds = {event["kind"] for event in faults.get("event", [])}
+        may.add((instance, None, "CotimeStandbyMissing"))  # These hosts run none.
         may |= {(instance, None, name) for kind, name in HOST_ALERTS.items() if kind in kinds}
         worst = ", ".join(f"{key} {value}" for key, (value, _) in results[-1]["worst"].items())
         print(f"{instance}: {len(results[-1]['breaches'])} breaches; worst guest: {worst}")

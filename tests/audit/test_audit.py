@@ -5,48 +5,15 @@ import os
 import shutil
 import struct
 import subprocess
-import sys
-import time
-from pathlib import Path
 
 import pytest
 
 import audit
-import programs
 import verdict
-from records import FIELDS, FROM_UTC, LATE_UTC, NOW, PROMISE, STAMP, TIMER, UTC, WAIT, WATCH, encoded
-from stolen_time import StolenTime, require_quiet_machine
-
-PREFIX = Path(os.environ["COTIME_PREFIX"])
-HOLDOVER, SYNCED = 1, 2
-UNBOUNDED = 2**63 - 1
-# A frozen core is an outage that the scenario does not know of. Only these promises feel one.
-ABOUT_TIME = {"recovery_3s", "ride_through", "shared_ride_through", "stays_synced"}
-# For the scenarios that lose a file while the agent is stopped or dead.
-AFTER_UNWATCHED_LOSS = ["handles-disagree-after-a-loss"]
-
-
-def excuse_s(breach, stolen, start_ns):
-    late_s = breach.get("late_s", 0)
-    frozen_s = stolen.frozen_s(breach["at"] - 3, breach["at"] + 3 + late_s, start_ns)
-    return frozen_s * (frozen_s > late_s)
-
-
-def run(scenario, out, *more, words=("--reads-per-s", 33000, "--calls-per-s", 4, "--keep", "--capture")):
-    options = audit.parse(list(map(str, [PREFIX, scenario, "--tools", PREFIX / "tests", *words])))
-    with StolenTime(os.sched_getaffinity(0)) as stolen:
-        result = audit.run(options, scenario, out, *more)
-    start_ns = json.loads((out / "faults.json").read_text())["start_ns"]
-    excuses = [excuse_s(breach, stolen, start_ns) for breach in result["breaches"]]
-    return {**result, "stolen_s": min(excuses, default=0)}
-
-
-def assert_held(result, known_bugs=()):
-    broken = {breach["promise"] for breach in result["breaches"]}
-    if broken and broken <= ABOUT_TIME:
-        require_quiet_machine(result["stolen_s"])
-    assert result["breaches"] == []
-    assert set(result["known_bugs"]) <= set(known_bugs)
+from live_runs import assert_held, run
+from made_up import HOLDOVER, SYNCED, UNBOUNDED, read_records, write_records
+from records import FROM_UTC, LATE_UTC, NOW, PROMISE, STAMP, TIMER, UTC, WAIT, WATCH
+from rig import PREFIX
 
 
 @pytest.fixture(scope="module")
@@ -68,71 +35,6 @@ def test_some_readers_are_confined(recorded):
     assert checked["unprivileged"] and checked["chrooted"] and checked["sealed"]
     if subprocess.run(["unshare", "--mount", "true"], check=False).returncode == 0:
         assert checked["sandboxed"] > 0
-
-
-def test_signals_without_the_simulator_break_none(tmp_path):
-    scenario = tmp_path / "signals.toml"
-    scenario.write_text("""seconds = 9
-guests = 3
-event = [
-  {kind = "kill", process = "host", at = 2.5, until = 2.7},
-  {kind = "hang", process = "agent", guests = "0", at = 4, until = 5},
-  {kind = "kill", process = "agent", guests = "1", at = 4, until = 5},
-  {kind = "pause", guests = "2", mark = true, at = 4, until = 5},
-  {kind = "delete", what = "page_folder", guests = "2", at = 4.5},
-  {kind = "disk", side = "guest", fault = "wiped", guests = "0", at = 4.5},
-]""")
-    result = run(scenario, tmp_path / "run", True)
-    assert_held(result, AFTER_UNWATCHED_LOSS)
-    assert result["checked"]["holdover_honest"] and result["checked"]["calibration_used"]
-    assert result["checked"]["no_herd"] == 3
-    assert result["checked"]["keeps_to_cores"]
-
-
-def test_a_marker_does_not_put_an_unbounded_clock_ahead(tmp_path):
-    result = run(audit.HERE / "stale-host-time.toml", tmp_path / "run", True)
-    assert_held(result, AFTER_UNWATCHED_LOSS)
-    assert result["checked"]["no_leap_ahead"] and result["checked"]["disruptions_rise"]
-
-
-def test_a_marker_reaches_the_readers_of_a_region_that_a_copy_replaced(tmp_path):
-    result = run(audit.HERE / "copied-region.toml", tmp_path / "run", True)
-    assert_held(result, AFTER_UNWATCHED_LOSS)
-    assert result["checked"]["disruptions_rise"]
-
-
-def test_a_thread_that_leaves_its_cores_is_caught(tmp_path):
-    cores = sorted(os.sched_getaffinity(0))
-    stray = f"lambda: (os.sched_setaffinity(0, {cores}), time.sleep(60))"
-    command = [sys.executable, "-c", f"import os, threading, time; threading.Thread(target={stray}).start()"]
-    program = programs.Program(programs.Session(), command, cores[:1], tmp_path / "log")
-    programs.follow([program])
-    try:
-        assert any(time.sleep(0.05) or program.strays() for _ in range(200))
-    finally:
-        program.off = 1
-        programs.follow([program])
-        program.session.close()
-
-
-def read_records(file):
-    numbers, value, shift = [], 0, 0
-    for byte in file.read_bytes():
-        value, shift = value | (byte & 0x7F) << shift, shift + 7
-        if byte < 0x80:
-            numbers.append(value)
-            value = shift = 0
-    record, steps = dict.fromkeys(FIELDS, 0), iter(numbers)
-    for mask in steps:
-        for bit, field in enumerate(FIELDS):
-            step = next(steps, 0) if mask >> bit & 1 else 0
-            record[field] = (record[field] + (step >> 1 ^ -(step & 1)) + 2**63) % 2**64 - 2**63
-        yield dict(record)
-
-
-def write_records(file, records):
-    records = list(records)
-    file.write_bytes(b"".join(map(encoded, [{}, *records], records)))
 
 
 def time_of(record):

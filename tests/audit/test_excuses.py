@@ -4,52 +4,13 @@ import json
 
 import pytest
 
+import made_up
 import verdict
-from records import FIELDS, NOW, OPENED, TICK, WAIT
-from test_audit import HOLDOVER, PREFIX, SYNCED, UNBOUNDED, write_records
+from made_up import HOLDOVER, MS, PRIVATE, START_NS, SYNCED, event, opening, reading, unbounded, unset
+from records import TICK, WAIT
+from rig import PREFIX
 
-START_NS = 10**12
-MS = 10**6
-PRIVATE = -5  # An epoch whose top 16 bits are set.
-UNSET = {"status": 0, "error": UNBOUNDED, "epoch": 0}
-
-
-def reading(second, offset=0, **fields):
-    usual = {**dict.fromkeys(FIELDS, 0), "kind": NOW, "status": SYNCED, "error": 500, "epoch": 7}
-    return {**usual, "before": START_NS + round(second * 1e9), "offset": offset, **fields}
-
-
-def unbounded(second, offset=0, **fields):
-    return reading(second, offset, status=HOLDOVER, error=UNBOUNDED, **fields)
-
-
-def unset(second):
-    return reading(second, -reading(second)["before"], **UNSET)
-
-
-def opening(second):
-    return reading(second, kind=OPENED)
-
-
-def event(kind, at, until=None, **keys):
-    return {"kind": kind, "at": at, "until": until or at, **keys}
-
-
-@pytest.fixture
-def judge(tmp_path):
-    def judge(events=(), threads=None, files=None, **scenario):
-        home = tmp_path / "guest-0"
-        home.mkdir()
-        for thread, records in (threads or {}).items():
-            write_records(home / f"1-{thread}.rec", records)
-        for name, text in {"confined": "sandboxed\n", **(files or {})}.items():
-            (home / name).write_text(text)
-        faults = {"seconds": 60, "guests": 1, "start_ns": START_NS, "event": list(events), **scenario}
-        (tmp_path / "faults.json").write_text(json.dumps(faults))
-        result = verdict.judge(PREFIX / "tests/audit-inspector", tmp_path)
-        return {breach["promise"] for breach in result["breaches"]}
-
-    return judge
+judge = made_up.judge
 
 
 def below_another_thread(second):
@@ -117,6 +78,24 @@ def test_only_a_handle_that_is_left_on_lost_files_looks_on_after_the_outage(judg
     events = [event("kill", 4, 7, process=process) for process in ("host", "agent")]
     events.append(event("delete", 5, what="region"))
     assert ("no_system_call" in judge(events, {thread: [reading(second, system_calls=1)]})) == caught
+
+
+@pytest.mark.parametrize("jump_s, below_s, caught", [
+    (0, 1.5, False), (0, 1.7, True), (60, 61.5, False), (60, 61.7, True),
+])
+def test_a_new_epoch_starts_low_by_no_more_than_the_clock_leapt_or_stood(judge, jump_s, below_s, caught):
+    events = [*LOST_PAGE, *EVERY_FILE, event("pause", 4.2, 4.4, jump_ns=jump_s * 10**9)]
+    below = reading(5.6, epoch=8, earlier_floor=reading(5.6 + below_s)["before"])
+    assert ("order_across_epochs" in judge(events, {"first": [below]})) == caught
+
+
+@pytest.mark.parametrize("synced_at, caught", [(13.1, False), (13.4, True)])
+def test_recovery_from_an_undated_leap_takes_twice_its_length_and_3_s_at_most(judge, synced_at, caught):
+    """The new region is served by 6.2 s."""
+    events = [event("delete", 5, what="region"), event("pause", 5.1, 5.2, jump_ns=2e9)]
+    records = [(unbounded if 5 <= tenth / 10 < synced_at else reading)(tenth / 10) for tenth in range(601)]
+    readers = {"first": records, "nobody-a": records}
+    assert ("recovery_3s" in judge(events, readers, {"confined": "light\n"})) == caught
 
 
 def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):

@@ -4,13 +4,12 @@ import json
 
 import pytest
 
+import made_up
 import services
-import test_excuses
+from made_up import HOLDOVER, MS, START_NS, event, reading, unbounded
 from records import BRIDGED, CYCLE_NOW, POLLED_TICK, WAKING
-from test_audit import HOLDOVER
-from test_excuses import MS, START_NS, event, reading, unbounded
 
-judge = test_excuses.judge
+judge = made_up.judge
 LATE, UNTRUSTED = 1, 2
 SCHEDULE = {"period": 10 * MS, "phase": 0, "tolerance": 50_000, "max_error": 1000}
 # A reader that is SYNCED but from second 20 to 22.
@@ -135,10 +134,20 @@ def test_the_audit_command(judge, at, until, said, code, events, broken):
     ([event("hang", 19, 21, process="host"), event("pause", 20.5, 21)], True),
     ([event("hang", 18, 21, process="host")], True),
 ])
-def test_only_an_outage_that_was_cut_short_may_be_unconfirmed(judge, events, caught):
+def test_with_no_drift_only_an_outage_that_was_cut_short_may_be_unconfirmed(judge, events, caught):
     stretch = {"since_utc_ns": 18e9, "until_utc_ns": 20e9, "verdict": "unknown", "cause": "unconfirmed"}
     answer = json.dumps({"code": 3, "verdict": "unknown", "guests": [{"stretches": [stretch]}]})
     found = judge(events, {"first": FIRST}, {"audit-host.json": answer}, **PACKAGED)
+    assert ("audit_knows" in found) == caught
+
+
+@pytest.mark.parametrize("drift_ns, caught", [(-300, False), (300, False), (200, True)])
+def test_an_outage_in_which_the_clock_drifted_may_be_unconfirmed(judge, drift_ns, caught):
+    first = [reading(tenth / 10, drift_ns * (tenth == 209)) for tenth in range(600)]
+    stretch = {"since_utc_ns": 17e9, "until_utc_ns": 21e9, "verdict": "unknown", "cause": "unconfirmed"}
+    answer = json.dumps({"code": 3, "verdict": "unknown", "guests": [{"stretches": [stretch]}]})
+    events = [event("hang", 18, 21, process="host")]
+    found = judge(events, {"first": first}, {"audit-host.json": answer}, **PACKAGED)
     assert ("audit_knows" in found) == caught
 
 

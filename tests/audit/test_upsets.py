@@ -3,8 +3,8 @@
 import audit
 import draws
 import verdict
+from live_runs import AFTER_UNWATCHED_LOSS, assert_held, run
 from prerequisites import require_root
-from test_audit import AFTER_UNWATCHED_LOSS, assert_held, run
 
 
 def test_each_kind_lands_and_breaks_no_promise(tmp_path):

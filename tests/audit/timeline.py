@@ -228,6 +228,14 @@ class Timeline:
                 result.append(spell)
         return result
 
+    def most_disorder_ns(self, at):
+        """How far apart two handles can be without a witness. One may have followed every jump of the
+        counter, and the other may have stood since the present trouble began."""
+        troubles = merged(Span(s.at, self.after_free(s.until, 3)) for s in self.hindrances + self.lost_files)
+        began = min((span.at for span in troubles if span.touches(at, at)), default=at)
+        jumps = sum(abs(event.get("jump_ns", 0)) for event in self.events if event["at"] <= at)
+        return jumps + (at - began) * 1e9
+
     def fresh_starts(self):
         """An agent that finds no page, no region and no state folder cannot tell that from a boot."""
         traces = [self._losses("page", "page_folder"), self._losses("region", "regions")]

@@ -34,6 +34,7 @@ class Hearing:
 
     def __init__(self, inspector, folder, scenario, guest):
         self.folder, self.guest = folder / f"guest-{guest}", guest
+        self.inspector = inspector
         self.timeline = Timeline(scenario, guest)
         self.start_ns = scenario["start_ns"]
         self.checked, self.errors = Counter(), Counter()
@@ -246,7 +247,7 @@ class Hearing:
         elif promise == "run_phase":
             self.out_of_phase.append(Span(at, until, what))
         elif promise in ("order_across_epochs", "order_on_parting"):
-            self.crossings.append((at, what, promise))
+            self.crossings.append((at, what, promise, worst_ns <= timeline.most_disorder_ns(until)))
         else:
             self.check("stays_set" if promise == "starts_set" else promise, False, at, what)
 
@@ -295,10 +296,11 @@ class Hearing:
         # Only the other handle knew what it had read, if no file that saw it is left. A cut may also
         # erase it before this handle has looked, and that one then says so by a private epoch.
         cuts = timeline.cuts("page") + timeline.cuts("region")
-        for at, what, promise in self.crossings:
+        for at, what, promise, is_small in self.crossings:
             earlier = (birth for birth in births if birth.until <= at)
             birth = max(earlier, key=lambda birth: birth.until, default=Span(at, at))
-            if follows(birth, timeline.without_witness() + cuts * (promise == "order_on_parting")):
+            losses = timeline.without_witness() + cuts * (promise == "order_on_parting")
+            if is_small and follows(birth, losses):
                 self.known["handles-disagree-after-a-loss"] += 1
             else:
                 self.check("order_across_epochs", False, at, what)

@@ -6,12 +6,16 @@ import os
 import subprocess
 import sys
 import tomllib
+from types import SimpleNamespace
 
 from applications import TALLY, Tally, plant_mix
+from controllers import attribute
 from figures import Figure
 from harness import SOURCE
 from samples import judge_samples
 from simulation import Setup
+from time_spent import Paths, Phase
+from tracing import ASLEEP, BLOCKED, READY, RUNNING, Change
 from watch import Watch
 
 
@@ -86,6 +90,25 @@ def test_an_application_names_every_stamp_that_is_outside_its_bound(tmp_path):
                          capture_output=True, text=True, timeout=60)
     assert run.stdout.count(", guest 7: ") == 3000, run.stderr
     assert Tally(*TALLY.unpack(tally.read_bytes())).stamps > 1000
+
+
+def test_a_hold_up_is_cotimes_only_if_one_of_its_programs_had_the_core():
+    lines = ("1 90000", "1 90000 0:60000 8:30000", "1 90000 7:60000", "1 90000 8:30000 7:40000")
+    assert [attribute(line, {7})[1:] for line in lines] == [(0, 90), (0, 90), (90, 0), (60, 30)]
+
+
+def test_a_guests_path_passes_to_its_timing_thread_and_ends_when_it_is_synced():
+    main, timing = 2**30, 2**30 + 1
+    boot, steady = Phase("boot", 1, [9]), Phase("steady", 10, [20])
+    paths = Paths(SimpleNamespace(agents=[SimpleNamespace(pid=main)]), [boot], steady)
+    paths.timing[timing] = paths.guest_of[timing] = 0
+    for change in ((2, main, RUNNING), (3, main, BLOCKED), (5, timing, READY), (6, main, RUNNING),
+                   (8, timing, RUNNING), (10, timing, ASLEEP), (11, timing, READY), (13, timing, RUNNING),
+                   (14, timing, ASLEEP)):
+        paths.take(Change(*change))
+    assert boot.paths[0] == {"start, asleep": 1000, "start, running": 1000, "start, blocked": 2000,
+                             "rounds, ready": 3000, "rounds, running": 1000, "wake-ups": 0}
+    assert paths.rounds == [[11, 1, 3]]
 
 
 def test_a_plant_has_192_controllers_among_512_guests():

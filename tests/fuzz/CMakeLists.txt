@@ -27,16 +27,14 @@ add_library(fuzzer_sources OBJECT EXCLUDE_FROM_ALL ${sources})
 target_include_directories(fuzzer_sources PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzzer_sources PRIVATE cotime_cli cotime_host)
 
-set(tree ${CMAKE_CURRENT_BINARY_DIR}/tree)
-cotime_check(fuzz_build build PROCESSORS 4
-  COMMAND ${PROJECT_SOURCE_DIR}/scripts/build ${tree} -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
-          -DCOTIME_TESTS=ON -DCOTIME_SANITIZE=fuzzer-no-link,address,undefined -DCMAKE_BUILD_TYPE=Debug
-          "-DCMAKE_CXX_FLAGS_DEBUG=-O1 -D_GLIBCXX_ASSERTIONS" ${targets}
-  PROPERTIES FIXTURES_SETUP fuzzers)
+# With all this instrumentation, one full batch of the daemon takes minutes.
+cotime_sanitized_build(fuzz fuzzer-no-link,address,undefined -DCMAKE_C_COMPILER=clang-19
+  -DCMAKE_CXX_COMPILER=clang++-19 -DCOTIME_UNITY_BATCH=6 ${targets})
 
+# A fuzzer prints an input that fails, and leaves it in this folder of the build.
 foreach(name IN LISTS fuzzers)
   cotime_check(fuzz_${name} "fuzz;long"
-    COMMAND setarch --addr-no-randomize ${tree}/bin/${name}_fuzzer -seed=1 -max_total_time=10 -max_len=2048
-            -timeout=20
-    PROPERTIES FIXTURES_REQUIRED fuzzers TIMEOUT 120)
+    COMMAND ${COTIME_FIXED_ADDRESSES} ${PROJECT_BINARY_DIR}/sanitized/fuzz/bin/${name}_fuzzer -seed=1
+            -max_total_time=10 -max_len=2048 -timeout=20
+    PROPERTIES FIXTURES_REQUIRED fuzz_build TIMEOUT 120)
 endforeach()

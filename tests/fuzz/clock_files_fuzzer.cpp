@@ -1,12 +1,12 @@
-// What a starting agent finds damaged: the ceiling, its note in the region, its note on the disk, and the
-// copy that 0.5.0 kept. And any text where a reader expects that of /proc.
+// What a starting agent finds damaged: the ceiling, its note in the region, and its note on the disk.
+// And any text where a reader expects that of /proc.
 #include <spdlog/spdlog.h>
 
 #include <fstream>
 #include <sstream>
 
-#include "clock/proc_text.h"
-#include "clock/rig.h"
+#include "clock/page/proc_text.h"
+#include "clock/page/rig.h"
 #include "fuzz/input.h"
 
 namespace cotime::fuzz {
@@ -29,7 +29,7 @@ void start_on_damage(Input& input) {
   const cotime_reading before = clock::now(rig.open());
   rig.writer.reset();
   const fs::path ceiling = rig.page.string() + ".ceiling";
-  const int harms = input.choice(64);
+  const int harms = input.choice(32);
   const auto harmed = [&](int bit) { return (harms >> bit & 1) != 0; };
   if (harmed(0)) write_into(ceiling, 0, fs::file_size(ceiling), input);
   if (harmed(1)) fs::remove(ceiling);
@@ -39,7 +39,6 @@ void start_on_damage(Input& input) {
   }
   if (harmed(3)) fs::remove(rig.page);
   if (harmed(4)) write_into(rig.sources.state / "last-page", 0, 100, input);
-  if (harmed(5)) write_into(rig.page.string() + ".last", 0, 1024, input);
   rig.advance(1ms);
   rig.start_agent();
   if (clock::open_result(rig.page) != 0)

@@ -2,18 +2,19 @@
 #include <elf.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 
-#include "base/errors.h"
-#include "cli/launch.h"
-#include "cli/period.h"
-#include "cli/run_options.h"
+#include "common/base/errors.h"
+#include "daemon/utc/time_source.h"
 #include "fuzz/input.h"
-#include "host/time_source.h"
+#include "hypervisor/address_space.h"
+#include "hypervisor/own_arguments.h"
 #include "support/scratch_folder.h"
-#include "vm/address_space.h"
-#include "vm/own_arguments.h"
+#include "tools/cli/period.h"
+#include "tools/cli/preload.h"
+#include "tools/cli/run_options.h"
 
 namespace cotime::fuzz {
 namespace {
@@ -58,12 +59,16 @@ void read_a_program(Input& input) {
                       .e_shoff = sizeof(Elf64_Ehdr) + sizeof(Elf64_Phdr),
                       .e_phnum = 1,
                       .e_shnum = 1};
-    Elf64_Phdr segment{.p_type = PT_INTERP};
+    Elf64_Phdr segment{.p_type = PT_INTERP,
+                       .p_offset = sizeof(Elf64_Ehdr) + sizeof(Elf64_Phdr) + sizeof(Elf64_Shdr)};
     Elf64_Shdr section{};
+    std::array<char, 8> loader{"missing"};
   };
   const ScratchFolder folder{"/dev/shm"};
   const auto sound = std::bit_cast<std::array<char, sizeof(Program)>>(Program{});
   const auto bytes = input.mutated(sound);
+  // The loader is read, and may be run. So it stays in the working folder.
+  if (std::ranges::count(bytes, '/') != 0) return;
   std::ofstream(folder / "a").write(bytes.data(), bytes.size());
   std::string interpreter = input.text_like({"a -x\n", "script"});
   std::erase(interpreter, '/');  // It stays in the folder.
@@ -71,8 +76,9 @@ void read_a_program(Input& input) {
   std::filesystem::permissions(folder / "script", std::filesystem::perms::owner_all);
   try {
     cli::require_reachable(folder / "script");
-  } catch (const BadInput&) {
-    require(bytes != sound, "a dynamic program is not refused");
+  } catch (const BadInput& refusal) {
+    require(bytes != sound || std::string_view(refusal.what()).find(R"("missing")") != std::string_view::npos,
+            "a dynamic program is refused only for its loader");
   }
 }
 

@@ -1,11 +1,11 @@
 // Events: any report from a hostile guest, and any bytes in a log, a record or a daemon's handover.
 #include <fstream>
 
-#include "events/files.h"
-#include "events/handover.h"
-#include "events/history.h"
-#include "events/ledger.h"
 #include "fuzz/input.h"
+#include "storage/events/files.h"
+#include "storage/events/handover.h"
+#include "storage/events/history.h"
+#include "storage/events/ledger.h"
 #include "support/fake_agent.h"
 #include "support/scratch_folder.h"
 

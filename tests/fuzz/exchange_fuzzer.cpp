@@ -1,7 +1,7 @@
 // The message decoder, and an exchange that is fed damaged, repeated and reordered replies.
 #include "fuzz/input.h"
-#include "ptp/exchange.h"
-#include "ptp/responder.h"
+#include "protocol/ptp/exchange.h"
+#include "protocol/ptp/responder.h"
 
 namespace cotime::fuzz {
 namespace {

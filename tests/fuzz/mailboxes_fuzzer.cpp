@@ -2,9 +2,9 @@
 #include <spdlog/spdlog.h>
 
 #include "fuzz/input.h"
-#include "store/host_replica.h"
-#include "store/reconciler.h"
-#include "store/samples.h"
+#include "storage/store/host_replica.h"
+#include "storage/store/reconciler.h"
+#include "storage/store/samples.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::fuzz {

@@ -3,10 +3,10 @@
 
 #include <fstream>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
+#include "daemon/admission/region_folder.h"
 #include "fuzz/input.h"
-#include "host/region_folder.h"
-#include "regions/regions.h"
+#include "protocol/regions/regions.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::fuzz {

@@ -4,9 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/run_report.h"
 #include "fuzz/input.h"
-#include "run/ledger.h"
+#include "library/run/ledger.h"
+#include "tools/cli/run_report.h"
 
 namespace cotime::fuzz {
 namespace {

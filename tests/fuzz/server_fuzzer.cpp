@@ -4,11 +4,11 @@
 
 #include <cstring>
 
+#include "daemon/admission/region_folder.h"
+#include "daemon/serve/server.h"
 #include "fuzz/input.h"
-#include "host/region_folder.h"
-#include "host/server.h"
-#include "ptp/exchange.h"
-#include "regions/regions.h"
+#include "protocol/ptp/exchange.h"
+#include "protocol/regions/regions.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::fuzz {

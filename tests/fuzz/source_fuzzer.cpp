@@ -1,6 +1,6 @@
 // Any replies from ptp4l or chronyd: damaged, cut short, repeated or missing.
+#include "daemon/utc/source_dialogues.h"
 #include "fuzz/input.h"
-#include "host/source_dialogues.h"
 
 namespace cotime::fuzz {
 namespace {

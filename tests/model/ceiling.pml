@@ -29,7 +29,7 @@
  *   BARE_DATE       the clock stands at the marker's date, and not a bound above it  (observers)
  *
  * Not modelled: weak memory ordering, the ring of entries and the tag wrapping round, the host's published
- * time, consent, and lost files, which files.pml has. */
+ * time, consent, lost files, which files.pml has, and order within a quantum, which latest.pml has. */
 
 #ifndef MEMBERS
 #define MEMBERS 1

@@ -1,15 +1,16 @@
 #include "monitor/condition.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <prometheus/text_serializer.h>
 #include <rapidcheck.h>
 
-#include "cli/status_text.h"
-#include "host/metrics_families.h"
+#include <sstream>
+
+#include "daemon/metrics/metrics_families.h"
 #include "monitor/describe.h"
 #include "monitor/heartbeat.h"
 #include "support/fake_agent.h"
-#include "support/known_bug.h"
+#include "tools/cli/status_text.h"
 
 namespace cotime::monitor {
 namespace {
@@ -46,7 +47,7 @@ class ConditionTest : public testing::Test {
 
   static std::string exposition(Condition condition) {
     condition.guest = "press";
-    return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {condition}));
+    return host::metrics_text({}, {}, {condition});
   }
 
   std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
@@ -69,13 +70,91 @@ TEST_F(ConditionTest, AnAgentIsItsStatusOnlyWhileItWrites) {
   EXPECT_EQ(look().state, State::kSynced);
 }
 
-TEST_F(ConditionTest, AGuestWithAHandleOnALostPageIsNotCalledSynced) {
+TEST_F(ConditionTest, StatusAndMetricsTellOfAHandleOnALostPageEvenIfTheAgentFallsSilent) {
+  for (const bool in_use : {false, true}) {
+    for (const bool is_alive : {true, false}) {
+      GuestReport report = synced_report();
+      report.agent_id += in_use ? 1 : 0;
+      if (in_use) report.all_followed = HostTime::max();
+      start_agent(report);
+      if (!is_alive) living.reset();
+      const Condition condition = look();
+      EXPECT_THAT(exposition(condition),
+                  HasSubstr(fmt::format("cotime_guest_old_page_in_use{{guest=\"press\"}} {:d}\n", in_use)));
+
+      nlohmann::json guest = describe(condition);
+      guest.update({{"side", "guest"}, {"name", "press"}, {"region", nlohmann::json::object()}});
+      const nlohmann::json host{{"side", "host"},
+                                {"daemon", {{"pid", 1}, {"serving", true}, {"reference", "fine"}}},
+                                {"ring", nlohmann::json::object()},
+                                {"guests", nlohmann::json::array({guest})}};
+      EXPECT_EQ(testing::Value(cli::status_text(host), HasSubstr("WARNING application: [press] one may")),
+                in_use);
+      EXPECT_EQ(testing::Value(cli::status_text(guest), HasSubstr("WARNING application: one may")), in_use);
+    }
+  }
+}
+
+TEST(Metrics, TellOfAVmThatMayRunOnALostRegion) {
+  for (const bool may : {false, true}) {
+    EXPECT_THAT(host::metrics_text({}, {}, {}, {}, {}, may),
+                HasSubstr(fmt::format("\ncotime_host_lost_vm {:d}\n", may)));
+  }
+}
+
+TEST(Metrics, KeepEachFamilyTogetherUnderOneHeadingHoweverManyGuestsThereAre) {
+  std::vector<Condition> guests(500, {.state = State::kSynced, .report = synced_report()});
+  for (std::size_t i = 0; i < guests.size(); ++i) guests[i].guest = std::to_string(i);
+  std::istringstream text(host::metrics_text({}, {}, guests));
+  std::map<std::string, int> series;
+  std::string family;
+  for (std::string line; std::getline(text, line);) {
+    if (line.starts_with("# TYPE ")) {
+      family = line.substr(7, line.rfind(' ') - 7);
+      ASSERT_TRUE(series.emplace(family, 0).second) << line;
+    } else if (!line.starts_with("# HELP ")) {
+      ASSERT_EQ(line.substr(0, line.find_first_of("{ ")), family);
+      ++series[family];
+    }
+  }
+  EXPECT_EQ(series["cotime_host_info"], 1);
+  EXPECT_EQ(series["cotime_guest_status"], 500);
+  EXPECT_EQ(series["cotime_guest_residence_seconds_total"], 2000);
+}
+
+TEST_F(ConditionTest, AnAgentHasOnlyTheVersionThatItHasStatedItself) {
   GuestReport report = synced_report();
-  report.all_followed = HostTime::max();
+  const auto shows = [&](const std::string& in_json, const std::string& label) {
+    ++report.rounds;
+    start_agent(report);
+    const Condition condition = look();
+    EXPECT_EQ(describe(condition).at("version"), in_json);
+    EXPECT_THAT(exposition(condition),
+                HasSubstr("cotime_guest_info{guest=\"press\",version=\"" + label + "\"} 1"));
+  };
+  shows("<0.8.0", "<0.8.0");
+  region->state_version(report.agent_id);
+  shows(COTIME_VERSION, COTIME_VERSION);
+  ++report.agent_id;  // An earlier release takes its place.
+  shows("<0.8.0", "<0.8.0");
+  // A guest that makes versions up gets no new series by it.
+  region->agent_version.write({report.agent_id, {900, 1, 2}});
+  shows("900.1.2", ">" COTIME_VERSION);
+}
+
+TEST_F(ConditionTest, AHealthyGuestsDiscardsDoNotReadAsAStatus) {
+  GuestReport report = synced_report();
+  report.discards[static_cast<std::size_t>(ptp::Discard::kStale)] = 13;
+  report.discards[static_cast<std::size_t>(ptp::Discard::kStalled)] = 14;
   start_agent(report);
-  const Condition condition = look();
-  ASSERT_TRUE(condition.current());
-  known_bug("status-hides-a-stranded-handle", !condition.synced());
+  nlohmann::json guest = describe(look());
+  guest.update({{"side", "guest"}, {"name", "press"}, {"region", nlohmann::json::object()}});
+  const nlohmann::json host{{"side", "host"},
+                            {"daemon", {{"pid", 1}, {"serving", true}, {"reference", "fine"}}},
+                            {"ring", nlohmann::json::object()},
+                            {"guests", nlohmann::json::array({guest})}};
+  EXPECT_THAT(cli::status_text(guest), HasSubstr("late reply 13, slow exchange 14"));
+  EXPECT_THAT(cli::status_text(guest) + cli::status_text(host), Not(testing::ContainsRegex("stale|stalled")));
 }
 
 TEST_F(ConditionTest, AStaleGuestKeepsItsCountsButNoMeasurement) {

@@ -8,7 +8,7 @@ import pytest
 from counter_file import CounterFile
 from prometheus import dashboard_panels, unpacked
 from rig import SOURCE, cotime, run, wait_for
-from test_metrics import press, scrape, scrape_synced
+from scraping import press, scrape, scrape_synced
 
 REPORT_IN_REGION = 1280
 REPORT_SIZE = 768

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from fuzzing import peak_kib, reply_on
-from test_metrics import press, scrape, scrape_synced
+from scraping import press, scrape, scrape_synced
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
 

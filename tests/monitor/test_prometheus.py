@@ -6,7 +6,7 @@ import urllib.request
 import pytest
 from prometheus import Prometheus, dashboard_panels
 from rig import cotime, wait_for
-from test_metrics import press, scrape, scrape_synced
+from scraping import press, scrape, scrape_synced
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
 
@@ -30,7 +30,8 @@ def test_alerts_name_the_right_host_and_guest_and_every_panel_shows_something(pl
     plant.kill(plant.agents["lathe"])
     expected = {("CotimeGuestPlannedDropout", "north", "press"), ("CotimeGuestSilent", "north", "lathe")}
     wait_for(lambda: prometheus.firing() >= expected, 30, "alerts")
-    assert prometheus.firing() - {("CotimeGuestCoasting", "north", "lathe")} == expected
+    also_true = {("CotimeGuestCoasting", "north", "lathe"), ("CotimeStandbyMissing", "north", "")}
+    assert prometheus.firing() - also_true == expected
 
     plant.kill(plant.daemon)
     plant.wait_until("press", "HOLDOVER")

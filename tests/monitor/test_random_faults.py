@@ -8,7 +8,7 @@ import sys
 import time
 
 from rig import PREFIX, cotime, run, wait_for
-from test_metrics import press, scrape
+from scraping import press, scrape
 
 FAULTS = 40
 MARGIN_S = 2

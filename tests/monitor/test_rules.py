@@ -4,7 +4,7 @@ import re
 
 from prometheus import unpacked
 from rig import SOURCE, cotime, run, wait_for
-from test_metrics import exposition
+from scraping import exposition
 
 
 def promtool(*arguments, **options):

@@ -6,12 +6,13 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from rig import LIBRARIES, WITNESS, extract_packages, run, unpack
+from rig import LIBRARIES, PACKAGES, WITNESS, extract_packages, run, unpack
 
 PACKAGE_NAMES = ("cotime-host", "cotime-guest", "cotime-tools", "libcotime0")
 STOCK_KERNEL = "linux-image-cloud-amd64"
 REAL_TIME_KERNEL = "linux-image-rt-amd64"
 MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/virtio_blk.ko",
+           "drivers/acpi/nfit",
            "arch/x86/kernel/msr.ko", "fs/ext4", "fs/fuse", "fs/overlayfs", "fs/jbd2",
            "fs/mbcache.ko", "lib/crc16.ko",
            "crypto/crc32c_generic.ko")
@@ -33,7 +34,7 @@ def kernel_of(image):
 
 
 class Image:
-    def __init__(self, folder, packages=PACKAGE_NAMES, kernel=STOCK_KERNEL):
+    def __init__(self, folder, packages=PACKAGE_NAMES, kernel=STOCK_KERNEL, release=PACKAGES):
         self.folder = folder
         self.root = folder / "root"
         for name in ("bin", "sbin", "lib", "lib64"):
@@ -44,7 +45,7 @@ class Image:
         self.merge(unpack("systemd"), unpack("udev", "kmod"), unpack("busybox-static"))
         self.add_kernel(kernel)
         if packages:
-            self.merge(extract_packages(folder / "packages", *packages))
+            self.merge(extract_packages(folder / "packages", *packages, packages=release))
         self.copy("usr/bin/flock")  # For mount-region. Busybox has its other tools.
         if "cotime-guest" in packages:
             self.copy("usr/share/cotime/region.img", source=folder / "packages")

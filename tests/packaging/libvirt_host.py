@@ -11,7 +11,7 @@ from pathlib import Path
 
 from image import FILES, PACKAGE_NAMES, kernel_of
 from rig import PACKAGES, PREFIX, extract_packages, run, unpack, wait_for
-from vm import KERNEL_ARGUMENTS, Shell, post_device
+from vm import KERNEL_ARGUMENTS, Shell, post_device, start_standby
 
 LIBVIRT = ("libvirt-daemon", "libvirt-daemon-driver-qemu", "libvirt-clients", "libvirt-daemon-system",
            "libvirt-daemon-system-systemd", "libvirt0", "qemu-utils", "apparmor")
@@ -19,6 +19,7 @@ LIBVIRT = ("libvirt-daemon", "libvirt-daemon-driver-qemu", "libvirt-clients", "l
 IS_ROOT = os.geteuid() == 0
 DAEMON_UID = 64000 if IS_ROOT else 0
 QEMU_UID = 64055 if IS_ROOT else 2**32 - 1  # That one tells libvirt to keep its own user and groups.
+AS_DAEMON = ["setpriv", "--reuid", DAEMON_UID, "--regid", DAEMON_UID, "--clear-groups"] if IS_ROOT else []
 
 BOOT = """set -e
 mkdir -p dev/shm drivers
@@ -58,9 +59,12 @@ DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qe
     <controller type='usb' model='none'/><memballoon model='none'/>{devices}
   </devices>
 </domain>"""
+KVM_STAND_IN = PREFIX / "tests/kvm_stand_in.so"
 HOOK = "/etc/libvirt/hooks/qemu.d/cotime"
-AS_KVM = """#!/bin/bash
-tsc="<cpu><feature name='invtsc'/></cpu><clock><timer name='tsc' frequency='1'/></clock>"
+# The two frequencies are within KVM's tolerance, so it would leave the TSC unscaled, as the emulator does.
+AS_KVM = f"""#!/bin/bash
+export LD_PRELOAD={KVM_STAND_IN} KVM_TSC_KHZ=2000100
+tsc="<cpu><feature name='invtsc'/></cpu><clock><timer name='tsc' frequency='2000000000'/></clock>"
 [ "$2" = prepare ] || tsc=
 exec /etc/libvirt/cotime "$@" <<<"$(sed "s/<domain type='qemu'/<domain type='kvm'/; s|^</domain>|$tsc&|")"
 """
@@ -73,6 +77,19 @@ def domain(name, mebibytes=64, boot="", extra="", devices=""):
     cores = ",".join(map(str, os.sched_getaffinity(0)))  # libvirt would give QEMU all of the machine's.
     extra = extra.replace("<vcpu", f"<vcpu cpuset='{cores}'", 1)
     return DOMAIN.format(name=name, mebibytes=mebibytes, boot=boot, extra=extra, devices=devices)
+
+
+def with_arguments(*arguments):
+    elements = "".join(f"<qemu:arg value='{argument}'/>" for argument in arguments)
+    return f"<qemu:commandline>{elements}</qemu:commandline>"
+
+
+def pass_for(machine_id, rates):
+    cpu = dict(re.findall(r"\n([a-z ]+)\t+: (\d+)", Path("/proc/cpuinfo").read_text()))
+    family, model, stepping = (int(cpu[key]) for key in ("cpu family", "model", "stepping"))
+    signature = (max(family - 15, 0) << 20 | model >> 4 << 16 | min(family, 15) << 8 | model % 16 << 4
+                 | stepping)
+    return f"{machine_id}/{signature:x}\n{rates}\n"
 
 
 class LibvirtHost:
@@ -124,15 +141,20 @@ class LibvirtHost:
     def cotime(self, *arguments, expect=0):
         return json.loads(self.run("cotime", *arguments, "--json", expect=expect).stdout)
 
-    def start_daemon(self):
-        user = ["setpriv", "--reuid", DAEMON_UID, "--regid", DAEMON_UID, "--clear-groups"] if IS_ROOT else []
-        script = "echo $$ >/run/daemon.pid; exec \"$@\" cotime-host --metrics off"
-        self.daemon = self.start_process([*self.enter, "sh", "-c", script, "sh", *user], env=self.environment)
+    def start_daemon(self, flags="", environment=()):
+        script = f"echo $$ >/run/daemon.pid; exec \"$@\" cotime-host --metrics off {flags}"
+        command = [*self.enter, "sh", "-c", script, "sh", *AS_DAEMON, "env", *environment]
+        self.daemon = self.start_process(command, env=self.environment)
         wait_for((self.root / "dev/shm/cotime/ring").exists, 10, "daemon")
 
-    def stop_daemon(self):
-        self.run("sh", "-c", "kill $(cat /run/daemon.pid)")
+    def stop_daemon(self, signal="TERM"):
+        self.run("sh", "-c", f"kill -{signal} $(cat /run/daemon.pid)")
         self.daemon.wait()
+
+    def leave_all_to_a_standby(self):
+        command = [*self.enter, *AS_DAEMON, "cotime-host"]
+        start_standby(self.start_process, command, self.folder / "standby.log", env=self.environment)
+        self.stop_daemon("KILL")
 
     def restart_libvirtd(self, down_s=0):
         self.run("sh", "-c", "p=$(cat /run/libvirtd.pid); kill $p; while kill -0 $p; do sleep 0.05; done")
@@ -146,15 +168,13 @@ class LibvirtHost:
         """Tells the hook that each VM runs under KVM, so that it vouches. That is sound as long as a stopped
         VM goes on only in a new QEMU."""
         self.run("sh", "-c", f"mv {HOOK} /etc/libvirt && cat >{HOOK} && chmod +x {HOOK}", input=AS_KVM)
+        self.run("sh", "-ec", "mount -t tmpfs tmpfs /sys/module; mkdir -p /sys/module/kvm/parameters;"
+                              "echo 250 >/sys/module/kvm/parameters/tsc_tolerance_ppm")
 
-    def record_pass(self):
-        """As `cotime qualify --vm` does for a KVM guest."""
-        cpu = dict(re.findall(r"\n([a-z ]+)\t+: (\d+)", Path("/proc/cpuinfo").read_text()))
-        family, model, stepping = (int(cpu[key]) for key in ("cpu family", "model", "stepping"))
-        signature = (max(family - 15, 0) << 20 | model >> 4 << 16 | min(family, 15) << 8 | model % 16 << 4
-                     | stepping)
-        self.run("sh", "-c", "mkdir -p /var/lib/cotime-vms &&"
-                             f"echo $(cat /etc/machine-id)/{signature:x} >/var/lib/cotime-vms/qualified")
+    def record_pass(self, rates=""):
+        """As `cotime qualify --vm` does for a KVM guest, having seen those kinds of rate hold."""
+        text = pass_for(self.run("cat", "/etc/machine-id").stdout.strip(), rates)
+        self.run("sh", "-c", "mkdir -p /var/lib/cotime-vms && cat >/var/lib/cotime-vms/qualified", input=text)
 
     def start_on_its_clock(self, command, **options):
         """Starts one of this machine's programs, as a child of the test."""
@@ -203,3 +223,19 @@ class LibvirtHost:
         line = socket.socket(socket.AF_UNIX)
         line.connect(str(self.root / "run/shell"))
         return Shell(line, self.shared / "console")
+
+
+def guests(host):
+    return sorted(file.name.removeprefix("guest-") for file in host.root.glob("dev/shm/cotime/guest-*"))
+
+
+def vms(host):
+    return {row["name"]: row for row in host.cotime("vms")["vms"]}
+
+
+def open_regions(host, name):
+    """The guests whose regions the VM's QEMU has open."""
+    pid = (host.root / f"run/libvirt/qemu/{name}.pid").read_text().strip()
+    files = list(host.root.glob(f"proc/{pid}/fd/*"))
+    return [guest for guest in guests(host)
+            if any(file.samefile(host.root / f"dev/shm/cotime/guest-{guest}") for file in files)]

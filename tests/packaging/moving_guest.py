@@ -2,9 +2,12 @@
 
 import json
 import time
+from pathlib import Path
 
 from image import Image
 from vm import Judge, dax_post, make_post, start_relay
+
+ON_TSC = Path("/sys/devices/system/clocksource/clocksource0/current_clocksource").read_text().strip() == "tsc"
 
 
 class Guest:
@@ -65,8 +68,11 @@ class Guest:
         tally = self.judge.watch(2)
         return tally["readings"] > 0 and tally["bounded"] == 0
 
+    def status(self):
+        return json.loads(self.shell.attempt("cotime status --json")[0])
+
     def oscillator(self):
-        return json.loads(self.shell.attempt("cotime status --json")[0])["oscillator"]
+        return self.status()["oscillator"]
 
     def migrate_to(self, host):
         with self.judge.between_readings():

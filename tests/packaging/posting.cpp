@@ -7,8 +7,8 @@
 #include <cstdlib>
 #include <thread>
 
+#include "common/platform/mapping.h"
 #include "packaging/post.h"
-#include "platform/mapping.h"
 
 namespace {
 

@@ -8,10 +8,9 @@ import xml.etree.ElementTree as ElementTree
 
 import pytest
 
+from definitions import QEMU, TSC
 from rig import PREFIX, cotime, run
 
-TSC = ("--tsc-hz", 2_000_000_000)
-QEMU = "{http://libvirt.org/schemas/domain/qemu/1.0}"
 PRESS = """<?xml version="1.0" encoding="UTF-8"?>
 <!-- The press, in Köln -->
 <domain type="kvm">

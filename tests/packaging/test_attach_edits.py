@@ -7,20 +7,13 @@ import resource
 import struct
 import subprocess
 import xml.etree.ElementTree as ElementTree
-from pathlib import Path
 
 import pytest
 
+from definitions import BEFORE_OLD, EARLIER, QEMU, TSC
 from rig import PREFIX, cotime
-from test_attach import QEMU, TSC
 
-# What each release made of BEFORE_OLD.
-EARLIER = {release: (Path(__file__).parent / f"fixtures/attached-by-{release}.xml").read_text()
-           for release in ("0.4.0", "0.5.0", "0.5.0-ivshmem")}
 OLD = EARLIER["0.4.0"]
-BEFORE_OLD = ("<domain type='kvm' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'><name>press</name>"
-              "<memory unit='MiB'>128</memory><vcpu>4</vcpu><os><type>hvm</type></os>"
-              "<cpu mode='host-passthrough'/><devices/></domain>")
 CELLS = ("<numa><cell id='0' cpus='0-1' memory='64' unit='MiB'/>"
          "<cell id='1' cpus='2-3' memory='64' unit='MiB'/></numa>")
 ROOM = "<maxMemory slots='16' unit='GiB'>8</maxMemory>"

@@ -3,8 +3,8 @@
 import pytest
 
 from image import REAL_TIME_KERNEL, STOCK_KERNEL
+from libvirt_guest import Guest
 from rig import wait_for
-from test_dead_device import Guest
 
 
 @pytest.mark.parametrize("kernel", [STOCK_KERNEL, REAL_TIME_KERNEL])

@@ -6,8 +6,9 @@ import time
 import pytest
 
 from image import Image
-from rig import cotime, daemon_command, wait_for
-from vm import WORKING_BOUND_NS, Judge, Vm, as_nobody, make_post, post_device, provision, start_relay
+from rig import cotime, daemon_command, run, wait_for
+from vm import (WORKING_BOUND_NS, Judge, Vm, as_nobody, assert_all_synced, make_post, post_device, provision,
+                start_relay, start_standby)
 
 MEBIBYTE = 1 << 20
 ADDRESSES = "for d in /sys/bus/pci/devices/*; do ! grep -q 0x1110 $d/device || sed -n 3p $d/resource; done"
@@ -150,6 +151,20 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
     assert judge.watch(1)["bounded"] == 0
     guest.start_daemon()
     judge.recovers(vm, "after the guest's suspend, and the daemon's start")
+
+    command = daemon_command(guest.regions, guest.folder)
+    standby = start_standby(guest.start, command, guest.folder / "standby")
+    guest.kill_daemon()
+    assert_all_synced(judge.watch(4))
+    guest.stop_and_continue()
+    judge.recovers(vm, "after a marked stop, with only the standby")
+    run(*command, "--sleep-hook", "pre")
+    assert judge.watch(1)["bounded"] == 0
+    run(*command, "--sleep-hook", "post")
+    guest.start_daemon()
+    judge.recovers(vm, "after the host's suspend with only the standby, and the daemon's start")
+    standby.kill()
+    standby.wait()
 
     # The regions are made again during a pause, so the marker is raised in a file that the VM does not map.
     guest.kill_daemon()

@@ -1,61 +1,11 @@
 """A restore leaves a guest's pmem device without its registers, and a suspend without its queue."""
 
-import json
-
-from image import REAL_TIME_KERNEL, STOCK_KERNEL, Image
+from image import REAL_TIME_KERNEL, STOCK_KERNEL
 from known_bug import known_bug, the_bug
+from libvirt_guest import Guest
 from rig import wait_for
-from vm import WORKING_BOUND_NS
 
 UNWANTED = "/sys/bus/pci/devices/0000:00:1f.3"
-
-
-class Guest:
-    """Unless `arguments` ask for it, its agent is not started at boot, as if the package came later."""
-
-    def __init__(self, power_on, shared, kernel, arguments="", units=None, broken_hook=False):
-        self.host = power_on("one", days=1)
-        image = Image(shared / "image", kernel=kernel)
-        for name, text in (units or {}).items():
-            image.write(f"etc/systemd/system/{name}", text)
-        self.host.define_linux("press", image.pack(), None, arguments)
-        self.host.cotime("attach", "press")
-        if broken_hook:
-            self.host.run("mount", "--bind", "/dev/null", "/usr/bin/cotime")
-        self.shell = self.host.boot("press")
-
-    def state(self):
-        return self.host.virsh("domstate", "press").strip()
-
-    def save_and_restore(self):
-        self.host.virsh("save", "press", self.host.shared / "saved")
-        self.host.virsh("restore", self.host.shared / "saved")
-        self.shell = self.host.shell()
-
-    def has_bound(self):
-        reading, status = self.shell.attempt("cotime now --json")
-        return status == 0 and json.loads(reading)["error_ns"] < WORKING_BOUND_NS
-
-    def start_agent(self):
-        self.shell.sh("systemctl start cotime-guest")
-        wait_for(self.has_bound, 60, "bound")
-
-    def suspend_and_wake(self):
-        self.shell.send("/usr/lib/systemd/systemd-sleep suspend")
-        wait_for(lambda: self.state() == "pmsuspended", 60, "suspend")
-        self.host.virsh("dompmwakeup", "press")
-        self.shell.output_and_status()
-
-    def is_off(self):
-        return self.state() == "shut off"
-
-    def begin_to_end(self, command):
-        self.host.virsh("set-lifecycle-action", "press", "reboot", "destroy", "--live")
-        self.shell.send(command)
-
-    def end(self, command):
-        self.begin_to_end(command)
-        wait_for(self.is_off, 60, "end")
 
 
 def test_a_guest_that_is_restored_before_its_driver_is_loaded_gets_a_clock(power_on, shared):
@@ -90,8 +40,15 @@ def test_a_package_that_comes_later_asks_for_a_reboot_rather_than_bring_a_device
     complaint, status = guest.shell.attempt("/usr/libexec/cotime/mount-region 2>&1")
     assert status == 1 and "Reboot" in complaint
     guest.shell.sh(f"test ! -e {UNWANTED}")
+    started = guest.shell.attempt("systemctl start cotime-guest")[1] == 0
+    guest.shell.sh(f"test ! -e {UNWANTED}")
+    if not started:
+        assert not guest.has_bound()
+        assert "Reboot" in guest.shell.sh("journalctl --sync; journalctl -u cotime-region")
+        guest.shell.sh("reboot -f")
+        guest.start_agent()
     with the_bug():
-        assert guest.shell.attempt("systemctl start cotime-guest")[1] == 0
+        assert started
 
 
 def test_a_real_time_guest_gets_a_clock_after_a_restore_and_switches_off_after_another(power_on, shared):

@@ -6,10 +6,9 @@ import time
 
 import pytest
 
+from definitions import EARLIER
 from known_bug import known_bug, the_bug
-from libvirt_host import HOOK, LibvirtHost, domain
-from test_attach_edits import EARLIER
-from test_libvirt import open_regions, vms
+from libvirt_host import HOOK, LibvirtHost, domain, open_regions, vms, with_arguments
 
 CELL = "<cpu><numa><cell cpus='0' memory='128' unit='MiB'/></numa></cpu>"
 ROOM = "<maxMemory slots='4' unit='GiB'>2</maxMemory>"
@@ -17,6 +16,7 @@ MEMORY_DEVICES = (
     "<memory model='dimm'><target><size unit='MiB'>128</size><node>0</node></target></memory>",
     "<memory model='virtio-mem'><target><size unit='MiB'>128</size><node>0</node><block unit='MiB'>2</block>"
     "<requested unit='MiB'>0</requested></target></memory>")
+ADDED_CONTROLLER = r"(?s) *<controller type='pci' index='[1-9].*?</controller>\n"
 RNG = "<rng model='virtio'><backend model='random'>/dev/urandom</backend></rng>"
 
 
@@ -27,11 +27,6 @@ def host(start, shared):
 
 def on_machine(machine, **parts):
     return domain("press", **parts).replace("q35", machine)
-
-
-def with_arguments(*arguments):
-    elements = "".join(f"<qemu:arg value='{argument}'/>" for argument in arguments)
-    return f"<qemu:commandline>{elements}</qemu:commandline>"
 
 
 def with_hole(gibibytes):
@@ -186,11 +181,21 @@ def test_a_vm_that_0_4_0_attached_starts_and_is_named_if_memory_can_be_plugged_i
 @known_bug("plugged-memory-ends-an-attached-vm")
 def test_a_vm_that_0_4_0_attached_outlives_libvirtd_after_memory_was_plugged_in(host):
     start_as_0_4_0_attached_it(host)
-    host.run("sh", "-c", "virsh attach-device press /dev/stdin; true", input=MEMORY_DEVICES[0])
+    assert "if memory is plugged into it" in vms(host)["press"]["hazard"]
+    host.run("virsh", "attach-device", "press", "/dev/stdin", input=MEMORY_DEVICES[0])
+    assert host.virsh("domstate", "press").strip() == "running"
     host.restart_libvirtd()
-    host.run("sh", "-c", "virsh suspend press; true")  # It waits until libvirtd has taken the VM over.
+    # This waits until libvirtd has taken the VM over.
+    said = host.run("sh", "-c", "virsh suspend press 2>&1; true").stdout
+    state = host.virsh("domstate", "press").strip()
+    assert state == "paused" or (state == "shut off" and "domain is not running" in said), said
+
+    if state == "shut off":
+        host.cotime("attach", "press")
+        host.virsh("start", "press")
+        assert open_regions(host, "press") == ["press"] and vms(host)["press"]["hazard"] is None
     with the_bug():
-        assert host.virsh("domstate", "press").strip() == "paused"
+        assert state == "paused"
 
 
 def test_the_hook_is_quick_on_a_long_definition(host):
@@ -283,17 +288,20 @@ def test_a_controller_that_came_for_cotime_stays_once_the_user_has_a_device_on_i
 
 @known_bug("detach-leaves-controllers")
 def test_detach_removes_the_controllers_that_came_with_0_4_0s_attach(host):
-    def controllers():
-        return host.virsh("dumpxml", "press").count("<controller type='pci'")
+    def definition():
+        return host.virsh("dumpxml", "press")
 
     host.define("press")
-    before = controllers()
+    before = definition()
     host.cotime("attach", "press", "--carrier", "ivshmem")
-    assert controllers() > before
+    assert len(re.findall(ADDED_CONTROLLER, definition())) > len(re.findall(ADDED_CONTROLLER, before))
     edit(host, r"<cotime:controller>\d+</cotime:controller>", "")  # That release made no such note.
     host.cotime("detach", "press")
+    after = definition()
+    assert re.sub(ADDED_CONTROLLER, "", after) == re.sub(ADDED_CONTROLLER, "", before), "only they may stay"
+    host.virsh("start", "press")
     with the_bug():
-        assert controllers() == before
+        assert after == before
 
 
 def test_a_saved_vm_is_said_to_resume_as_it_was(host):

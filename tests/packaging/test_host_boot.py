@@ -26,6 +26,9 @@ def image(tmp_path_factory):
     image.write("etc/apparmor.d/local/abstractions/libvirt-qemu", "/srv/images/** r,")
     for profile in ("usr.sbin.libvirtd", "usr.lib.libvirt.virt-aa-helper"):
         image.write(f"etc/apparmor.d/local/{profile}", "")
+    # libvirt compiles a VM's profile several times at each launch. This takes a fifth of the time.
+    with (image.root / "etc/apparmor/parser.conf").open("a") as settings:
+        settings.write("Optimize=no-expr-simplify\n")
     image.write("etc/press.xml", DOMAIN.format(name="press", mebibytes=32, boot="", extra="", devices=""))
     image.write("etc/systemd/system/application.service", APPLICATION)
     image.enable("cotime-host", "cotime-guest", "libvirtd", "application")
@@ -39,28 +42,36 @@ def host(image, start, tmp_path):
     return host
 
 
+def attach_under_apparmor(host):
+    host.sh("systemctl stop cotime-guest; : >/etc/cotime/host.toml")
+    host.sh("until systemctl -q is-active cotime-host; do sleep 1; done")
+    host.sh("apparmor_parser -r /etc/apparmor.d/usr.*libvirt* && systemctl restart libvirtd")
+    host.sh("virsh -c qemu:///system define /etc/press.xml && cotime attach press")
+
+
 def test_no_refusal_holds_up_the_boot_and_a_confined_vm_starts_and_is_marked(host):
     assert host.sh("systemctl is-active libvirtd application").split() == ["active", "active"]
     assert "CPU" in host.sh("journalctl -u cotime-host")
     assert "cotime attach" in host.sh("journalctl -u cotime-guest")
-    host.sh("systemctl stop cotime-guest; : >/etc/cotime/host.toml")
-    host.sh("until systemctl -q is-active cotime-host; do sleep 1; done")
 
-    host.sh("apparmor_parser -r /etc/apparmor.d/usr.*libvirt* && systemctl restart libvirtd")
-    host.sh("virsh -c qemu:///system define /etc/press.xml && cotime attach press")
+    attach_under_apparmor(host)
     host.sh("virsh start press 2>&1 | grep 'Permission denied'")  # The package's rule is not in force yet.
-    host.sh("/control/postinst configure; virsh start press")
+    host.sh("/control/postinst configure")
 
-    for launch in ("start", "restore"):
+    for launch in ("virsh start press", "virsh managedsave press && virsh start press"):
+        host.sh(launch)
         qemu = host.sh("cat /run/libvirt/qemu/press.pid")
         assert host.sh(f"cat /proc/{qemu}/attr/current").endswith("(enforce)"), launch
         assert json.loads(host.sh("cotime vms --json"))["vms"][0]["guest"] == "press"
         marks = json.loads(host.sh("cotime mark press --json"))["markers"]
         assert marks == {"press": 2}, "the hook's was the first"
-        host.sh("virsh managedsave press && virsh start press")
     assert "VM press is not vouched for: it is emulated" in host.sh("journalctl -t cotime")
 
-    # As a purge does, to a VM that nobody has detached.
+
+def test_a_confined_vm_that_nobody_has_detached_is_restored_and_starts_after_a_purge(host):
+    attach_under_apparmor(host)
+    host.sh("/control/postinst configure; virsh start press")
     host.sh("virsh managedsave press && rm /usr/bin/cotime /etc/libvirt/hooks/qemu.d/cotime "
             "/etc/apparmor.d/abstractions/libvirt-qemu.d/cotime && /control/postrm purge")
     host.sh("virsh start press && virsh destroy press && virsh start press")
+    assert host.sh("cat /proc/$(cat /run/libvirt/qemu/press.pid)/attr/current").endswith("(enforce)")

@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost, domain
+from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost, domain, guests, open_regions, vms
 from rig import wait_for
 
 CARRIERS = pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
@@ -17,22 +17,6 @@ def host(start, shared):
     host.start_daemon()
     host.define("press")
     return host
-
-
-def guests(host):
-    return sorted(file.name.removeprefix("guest-") for file in host.root.glob("dev/shm/cotime/guest-*"))
-
-
-def vms(host):
-    return {row["name"]: row for row in host.cotime("vms")["vms"]}
-
-
-def open_regions(host, name):
-    """The guests whose regions the VM's QEMU has open."""
-    pid = (host.root / f"run/libvirt/qemu/{name}.pid").read_text().strip()
-    files = list(host.root.glob(f"proc/{pid}/fd/*"))
-    return [guest for guest in guests(host)
-            if any(file.samefile(host.root / f"dev/shm/cotime/guest-{guest}") for file in files)]
 
 
 def clone(host, original, name):

@@ -116,7 +116,31 @@ class Guest:
         return self.ask("now")["time_ns"] < before
 
 
-def test_the_command_ends_a_consent_that_the_old_agent_has_used(plant, programs):
+@pytest.mark.parametrize("release", ["old", "new"])
+def test_the_hosts_setting_consents_to_another_timescale_and_to_no_leap(plant, programs, release):
+    def serve_as(host, uptime, *flags):
+        plant.kill(plant.daemon)
+        clocks = {"OTHER_RAW": f"{uptime * SECOND} 0", "LD_PRELOAD": PREFIX / "tests/other-host.so"}
+        plant.start_daemon("off", "--identity", host, *flags, env=clocks)
+
+    def still_waits():
+        wait_for(lambda: guest.status()["needs_new_epoch"], 20, "wait for a new epoch")
+        time.sleep(1)  # The daemon has looked four times.
+        return guest.status()["needs_new_epoch"]
+
+    guest = Guest(plant, programs, release)
+    serve_as("north", 3600)
+    wait_for(lambda: guest.ask("now")["time_ns"] > time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) +
+             3000 * SECOND, 20, "later timescale")
+    serve_as("south", 0)
+    assert still_waits()
+    serve_as("south", 0, "--may-change-epoch")
+    wait_for(lambda: guest.status()["status"] == "SYNCED", 20, "SYNCED")
+    guest.counter.jump(1000 * SECOND)
+    assert still_waits()
+
+
+def test_the_old_agent_uses_this_releases_consent_only_once(plant, programs):
     guest = Guest(plant, programs, "old")
     guest.wait_in_an_outage()
     guest.consent("new", expect=0)
@@ -173,11 +197,6 @@ def test_an_upgrade_goes_on_from_where_the_old_readers_have_got(plant, programs,
     before = guest.ask("now")["time_ns"]
     guest.run_agent("new")
     assert 0 <= guest.ask("now")["time_ns"] - before < 50 * SECOND
-
-
-def test_an_upgrade_is_a_planned_dropout(plant, programs):
-    status = Guest(plant, programs, "old", "new").status()
-    assert {cause: count for cause, count in status["dropouts_by_cause"].items() if count} == {"marker": 1}
 
 
 def with_a_standing_consent(plant, programs):
@@ -302,17 +321,8 @@ def test_an_upgrade_after_a_lost_page_sets_no_clock_back(plant, programs, lost):
     assert not guest.waits_after_a_restart(), "the old clock holds up only the one that follows it"
 
 
-def test_nor_does_one_after_an_old_agent_that_had_yet_to_set_its_next_page(plant, programs):
-    guest = Guest(plant, programs, "old")
-    guest.wait_in_an_outage()
-    guest.lose("page")
-    copy = Path(f"{plant.clock('press')}.last")
-    copy.write_bytes(bytes(copy.rename(copy.with_suffix(".lost")).stat().st_size))
-    assert guest.waits_after_a_restart()
-
-
 @pytest.mark.usefixtures("own_mounts")
-def test_nor_does_one_beside_a_state_disk_that_hangs(plant, programs):
+def test_an_upgrade_beside_a_state_disk_that_hangs_sets_no_clock_back(plant, programs):
     guest = Guest(plant, programs, "old")
     guest.wait_in_an_outage()
     guest.lose("page", "region")

@@ -1,8 +1,7 @@
-"""An application that still has the earlier library, when this release's agent takes over."""
+"""An application keeps its library, while an agent of the other release takes over."""
 
 import ctypes
 import signal
-import time
 
 import pytest
 
@@ -42,7 +41,9 @@ def roots(tmp_path_factory):
 
 @pytest.mark.parametrize("host", RELEASES)
 @pytest.mark.parametrize("stop", ["terminate", "kill"])
-def test_it_loses_its_bound_and_never_goes_back(host, stop, roots, start, regions, shared):
+@pytest.mark.parametrize("first, then", [("old", "new"), ("new", "old")])
+def test_it_follows_that_agent_through_jumps_and_never_goes_back(first, then, host, stop, roots, start,
+                                                                 regions, shared):
     def environment(release):
         return {"LD_LIBRARY_PATH": f"{roots[release]}/{LIBRARIES}"}
 
@@ -62,25 +63,29 @@ def test_it_loses_its_bound_and_never_goes_back(host, stop, roots, start, region
     wait_for((shared / "lathe.clock").exists, 20, "page with the counter's rate")
     counter = CounterFile(shared / "counter", shared / "lathe.clock")
     counter.jump(1000 * SECOND)
-    agent = launch_agent("old", "press", *counter.flags)
+    agent = launch_agent(first, "press", *counter.flags)
     page = shared / "press.clock"
-    old = Application(roots["old"], page)
-    wait_for(lambda: old.now().status == SYNCED, 20, "SYNCED")
-    assert "Finish the upgrade" in tool("new", "doctor", "--clock", page, expect=1).stdout
+    applications = [Application(roots[release], page) for release in RELEASES]
+    wait_for(lambda: applications[0].now().status == SYNCED, 20, "SYNCED")
     getattr(agent, stop)()
     agent.wait()
-    last = old.now()
-    agent = launch_agent("new", "press", *counter.flags)
-    new = Application(roots["new"], page)
-    assert new.now().time_ns >= last.time_ns
+    last = applications[0].now()
+    agent = launch_agent(then, "press", *counter.flags)
+
+    def read_in_turn():
+        """Both are members, so they share one order."""
+        nonlocal last
+        readings = []
+        for application in applications:
+            before, last = last, application.now()
+            assert last.time_ns >= before.time_ns and last.epoch == before.epoch
+            readings.append(last)
+        return readings
+
     for size in (0, -5 * SECOND, 5 * SECOND):
-        wait_for(lambda: new.now().status == SYNCED, 20, "SYNCED")
-        for _ in range(50):
-            before, last = last, old.now()
-            assert (last.status, last.error_ns) == (HOLDOVER, UNBOUNDED) and last.time_ns >= before.time_ns
-            time.sleep(0.002)
         agent.send_signal(signal.SIGSTOP)
         counter.jump(size)
         tool(host, "mark", "press", "--regions", regions)
+        assert all((each.status, each.error_ns) == (HOLDOVER, UNBOUNDED) for each in read_in_turn())
         agent.send_signal(signal.SIGCONT)
-    assert new.now().epoch != last.epoch
+        wait_for(lambda: all(each.status == SYNCED for each in read_in_turn()), 20, "SYNCED")

@@ -31,7 +31,7 @@ def roots(tmp_path_factory):
 
 
 class MixedPlant:
-    """Each guest runs an application, which is restarted only when its own agent changes release."""
+    """Each guest runs an application for each release that it has had. None is ever restarted."""
 
     def __init__(self, roots, start, regions, folder, release):
         self.roots, self.start, self.regions, self.folder = roots, start, regions, folder
@@ -53,10 +53,6 @@ class MixedPlant:
         if machine in self.programs:
             self.programs[machine].terminate()
             assert self.programs[machine].wait(5) == 0
-        if earlier := self.applications.pop((machine, self.releases.get(machine)), None):
-            earlier.process.kill()
-            if release == "old":  # Its agent refuses this release's page.
-                self.clock(machine).unlink()
         program, *own = (["cotime-host", "--metrics", "off"] if machine == "host" else
                          ["cotime-guest", "--name", machine, "--clock", self.clock(machine),
                           "--oscillator", GUESTS[machine]])
@@ -113,9 +109,8 @@ class MixedPlant:
 @pytest.mark.parametrize("there, back", [(HOST_FIRST, HOST_FIRST), (GUESTS_FIRST, GUESTS_FIRST),
                                          (HOST_FIRST, GUESTS_FIRST), (GUESTS_FIRST, HOST_FIRST)],
                          ids=["host_host", "guests_guests", "host_guests", "guests_host"])
-def test_no_step_is_noticed_by_another_machine(first, then, there, back, roots, start, regions, shared):
+def test_no_application_notices_a_change_of_release(first, then, there, back, roots, start, regions, shared):
     plant = MixedPlant(roots, start, regions, shared, first)
-    dropouts = dict.fromkeys(GUESTS, 0)
     for release, order in ((then, there), (first, back)):
         for machine in order:
             with StolenTime(CORES) as stolen:
@@ -129,8 +124,7 @@ def test_no_step_is_noticed_by_another_machine(first, then, there, back, roots, 
                 assert_undisturbed(tally, plant.last[name], step)
             rows = plant.cotime("host", "status")["guests"]
             assert {row["name"]: row["status"] for row in rows} == dict.fromkeys(GUESTS, "SYNCED")
-            assert all(row["dropouts"] == dropouts[row["name"]] for row in rows if row["name"] != machine)
-            dropouts = {row["name"]: row["dropouts"] for row in rows}
+            assert all(row["dropouts"] == 0 for row in rows)
             # SYNCED could be coming from the margin alone.
             assert all(row["since_last_sample_ns"] < 0.5e9 for row in rows), plant.releases
 
@@ -147,6 +141,9 @@ def test_every_mix_sees_a_pause_and_keeps_what_was_stored(first, then, order, ro
             for guest in GUESTS:
                 plant.pause(guest)
             time.sleep(2.5)  # The logs are flushed, and there is evidence to save.
+            status = plant.cotime("press", "status")
+            both_new = plant.releases["host"] == plant.releases["press"] == "new"
+            assert (status.get("uses_stated_rate", False), status["contradictions"]) == (both_new, 0)
             saved = {guest: plant.cotime(guest, "calibration", "save") for guest in GUESTS}
             logged = plant.events(machine)
             assert logged
@@ -162,14 +159,33 @@ def test_every_mix_sees_a_pause_and_keeps_what_was_stored(first, then, order, ro
                 assert machine != guest or shown["started_from"] >= saved[guest]["version"]
 
 
+def test_guests_of_the_last_release_gain_from_a_standby_which_gives_way_to_that_daemon(roots, start, regions,
+                                                                                       shared):
+    plant = MixedPlant(roots, start, regions, shared, "old")
+    plant.install("host", "new")
+    standby = start([roots["new"] / "usr/bin/cotime-host", "--standby", "--regions", regions],
+                    env=plant.environment("new"), stderr=subprocess.PIPE)
+    assert any(b"standing by for 2 guests" in line for line in standby.stderr)
+    with StolenTime(CORES) as stolen:
+        plant.programs.pop("host").kill()
+        time.sleep(3)  # Twice the margin of an own oscillator.
+        plant.install("host", "old")
+    for name, application in plant.applications.items():
+        tally = application.tally()
+        if tally["synced"] < tally["readings"]:
+            require_quiet_machine(stolen.frozen_s())
+        assert_undisturbed(tally, plant.last[name], name)
+    assert any(b"standing down" in line for line in standby.stderr)
+    wait_for(lambda: "guest-press" not in Path(f"/proc/{standby.pid}/maps").read_text(), 10, "its letting go")
+
+
 def test_a_guest_of_the_last_release_is_called_good_only_with_grounds(roots, start, regions, shared):
-    """Its agent dates a page that was lost in its absence by its own return."""
-    def verdict(moment=None, key="verdict"):
+    def verdict(moment=None):
         moment = moment or datetime.now(UTC).isoformat()
         command = [roots["new"] / "usr/bin/cotime", "audit", "press", "--state", shared / "host", "--json",
                    "--since", moment, "--until", moment]
         result = subprocess.run(command, env=plant.environment("new"), stdout=subprocess.PIPE, check=False)
-        return json.loads(result.stdout)["guests"][0]["stretches"][0][key]
+        return json.loads(result.stdout)["guests"][0]["stretches"][0]["verdict"]
 
     plant = MixedPlant(roots, start, regions, shared, "old")
     plant.install("host", "new")
@@ -182,5 +198,5 @@ def test_a_guest_of_the_last_release_is_called_good_only_with_grounds(roots, sta
     without_a_page = datetime.now(UTC).isoformat()
     application.process.kill()
     plant.install("press", "old")
-    wait_for(lambda: verdict(key="cause") == "old_page", 30, "record of its next SYNCED")
+    wait_for(lambda: verdict() == "good", 30, "record of its next SYNCED")
     assert verdict(without_a_page) != "good"

@@ -1,13 +1,11 @@
 """Save, restore, snapshot revert and migration under libvirt. Only the hook marks. Each reading is judged."""
 
 import time
-from pathlib import Path
 
-from moving_guest import Guest
+from moving_guest import ON_TSC, Guest
 from rig import wait_for
 
-CLOCK_SOURCE = Path("/sys/devices/system/clocksource/clocksource0/current_clocksource").read_text().strip()
-OSCILLATOR_WITH_PASS = "shared" if CLOCK_SOURCE == "tsc" else "own"
+OSCILLATOR_WITH_PASS = "shared" if ON_TSC else "own"
 
 
 def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_consent(power_on, shared):
@@ -113,3 +111,11 @@ def test_with_consent_a_drain_a_reboot_and_the_return_need_no_person(power_on, s
     guest.reboot()
     rebooted = guest.calibration()
     assert rebooted["version"] > rebooted["started_from"] >= back_home["version"]
+
+    # A restore makes a new region, which the standby leaves to the next daemon.
+    home.leave_all_to_a_standby()
+    guest.save(shared / "saved")
+    guest.restore(shared / "saved")
+    assert guest.has_no_bound()
+    home.start_daemon()
+    assert not guest.recovers("after a restore with only the standby, and the daemon's start")

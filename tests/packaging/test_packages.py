@@ -72,6 +72,18 @@ def test_no_package_owns_a_file_of_settings(root):
         == {"guest.conf.d": [], "host.conf.d": []}
 
 
+def test_the_standbys_service_differs_from_the_daemons_only_by_its_flag_and_in_having_no_state_folder(root):
+    def settings(unit):
+        section = re.search(r"\[Service\](.*)\[Install\]", unit.read_text(), re.DOTALL)[1]
+        return [line for line in section.splitlines() if line and not line.startswith("#")]
+
+    daemon, standby = (settings(root / f"lib/systemd/system/cotime-{name}.service")
+                       for name in ("host", "standby"))
+    assert "ProtectSystem=strict" in standby
+    assert [line.removesuffix(" --standby") for line in standby] == [
+        line for line in daemon if "state" not in line.lower()]
+
+
 def test_the_demo_runs(root, installed, tmp_path):
     run("cotime", "sim", root / "usr/share/cotime/scenarios/demo.toml", "--out", tmp_path / "out",
         env=installed, cwd=tmp_path)

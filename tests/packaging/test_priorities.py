@@ -17,7 +17,9 @@ AS_IN_0_3_0 = "[Service]\\nSlice=system.slice\\nNice=-15\\n"
 def share_denied(host, in_slice):
     """Of the time for which the restarted daemon wants a CPU, the part that the kernel gives to others."""
     def totals():
-        lines = host.sh(f"cat /proc/{host.show('cotime-host', 'MainPID')}/task/*/schedstat").splitlines()
+        # A thread for disk work may end before it is read.
+        threads = f"/proc/{host.show('cotime-host', 'MainPID')}/task/*"
+        lines = host.attempt(f"cat {threads}/schedstat 2>/dev/null")[0].splitlines()
         return [sum(int(line.split()[column]) for line in lines) for column in (0, 1)]
 
     # Stopped first, since systemd keeps a running unit in the slice that it has.
@@ -46,9 +48,9 @@ def test_the_daemon_outweighs_busy_vms_and_serves_them(start, tmp_path):
     wait_for(all_are_served, 120, "exchanges")
     weights = host.sh("cd /sys/fs/cgroup; cat cotime.slice/cpu.weight machine.slice/cpu.weight")
     assert weights.split() == ["10000", "100"]
-    # At its start the daemon tries the priority of its real-time turns, and says if that is refused.
+    # At its start the daemon tries the priority of its real-time turns, and locks its memory.
     logged = host.sh("journalctl --sync; journalctl -u cotime-host")
-    assert "serving" in logged and "RLIMIT_RTPRIO" not in logged, logged
+    assert "serving" in logged and "priority" not in logged and "memory_lock" not in logged, logged
 
     # A polling daemon always wants its CPU, as any does when it has many guests to serve.
     host.sh("printf 'mode = \"poll\"\\ncpu = 0\\n' >/etc/cotime/host.conf.d/poll.toml")
@@ -58,6 +60,26 @@ def test_the_daemon_outweighs_busy_vms_and_serves_them(start, tmp_path):
     niced = share_denied(host, "system.slice")
     # The benchmark's row `slice` reports these.
     print(f"denied: {packaged:.1%} in cotime.slice, {niced:.1%} at nice -15 in system.slice")
+
+
+def test_no_unit_turns_on_the_cpu_controller_unless_the_kernel_is_known_to_allow_it(start, tmp_path):
+    """With CONFIG_RT_GROUP_SCHED, that controller denies every service a real-time priority.
+
+    Debian's kernel lacks the option, so it is given the symbols of one that has it, and then none at all.
+    """
+    host = Vm(start, Image(tmp_path / "image").pack(), tmp_path, "-smp", 2)
+
+    def has_controller():
+        host.sh("systemctl stop cotime.slice; systemctl daemon-reload; systemctl start cotime-host")
+        return "cpu" in host.sh("cat /sys/fs/cgroup/cgroup.subtree_control").split()
+
+    host.sh("touch /run/symbols; mount --bind /run/symbols /proc/kallsyms")
+    for names in "cpu_rt_runtime_read cpu_weight_read_u64 sched_rt_can_attach", "":
+        host.sh(f"for name in {names}; do echo ffffffff81000000 t $name; done >/run/symbols")
+        assert not has_controller()
+    assert not host.sh("grep -E '^(Startup)?CPU[WSQ]|^Delegate' /lib/systemd/system/cotime*; :")
+    host.sh("umount /proc/kallsyms")
+    assert has_controller()
 
 
 @pytest.mark.parametrize("kernel", [STOCK_KERNEL, REAL_TIME_KERNEL])

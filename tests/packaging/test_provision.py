@@ -113,7 +113,7 @@ def test_removal_takes_one_guest_and_its_alias(regions):
 @pytest.mark.parametrize("arguments, cause", [
     (["provision", "../press"], "guest name"),
     (["provision", "press", "--group", "no such group"], "no group named"),
-    (["provision", "press", "--carrier", "nvdimm"], "not pmem or ivshmem"),
+    (["provision", "press", "--carrier", "floppy"], "not pmem, nvdimm or ivshmem"),
     (["mark", "press"], "no guest named press"),
     (["mark"], "--all"),
     (["mark", "press", "--all"], "--all"),

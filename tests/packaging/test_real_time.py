@@ -7,7 +7,7 @@ import time
 from image import REAL_TIME_KERNEL, Image
 from moving_guest import Guest
 from rig import PREFIX, wait_for
-from vm import CAN_SYNC
+from vm import CAN_SYNC, assert_all_synced
 
 MOUNT_POST = ("disk=$(ls /sys/bus/pci/devices/*:10.0/virtio*/ndbus*/region*/*/block | grep ^pmem) && "
               "mkdir /post && mount -t ext4 -o dax,nobarrier /dev/${disk}p1 /post && chmod 666 /post/region")
@@ -33,11 +33,6 @@ class RealTimeGuest(Guest):
         wait_for(lambda: self.shell.attempt("test -s /dev/cotime-region")[1] == 0, 120, "region")
         self.shell.sh(MOUNT_POST)
         return "/post/region"
-
-
-def assert_all_synced(tally):
-    print(tally)
-    assert tally["readings"] > 0 and (tally["synced"] == tally["readings"] or not CAN_SYNC), tally
 
 
 def test_it_is_synced_through_a_restore_a_migration_and_a_reboot(power_on, shared):

@@ -6,8 +6,9 @@ import pytest
 
 from image import REAL_TIME_KERNEL
 from known_bug import known_bug, the_bug
+from libvirt_guest import Guest
+from libvirt_host import guests
 from rig import wait_for
-from test_dead_device import Guest
 
 
 @known_bug("restored-real-time-guest-hangs-at-its-end")
@@ -24,8 +25,14 @@ def test_a_restored_guest_ends(power_on, shared, command):
                    "echo 2 >hung_task_timeout_secs")
     guest.begin_to_end(command)
     wait_for(lambda: guest.is_off() or waits_for_the_device(), 120, "end, or the kernel's trace of the hang")
+    ended = guest.is_off()
+    assert not re.search("Kernel panic|Oops", guest.shell.console.read_text(errors="replace"))
+    if not ended:
+        assert guest.state() == "running"
+        guest.host.virsh("destroy", "press")
+        assert guest.is_off() and guests(guest.host) == []
     with the_bug():
-        assert guest.is_off()
+        assert ended
 
 
 def test_a_guest_that_is_restored_while_it_mounts_its_region_gets_a_clock(power_on, shared):

@@ -5,10 +5,9 @@ import re
 import pytest
 
 from image import Image
-from libvirt_host import HOOK, IS_ROOT, LibvirtHost
+from libvirt_host import HOOK, IS_ROOT, LibvirtHost, open_regions
 from rig import wait_for
-from test_guide_steps import await_bound
-from test_libvirt import open_regions
+from vm import await_bound
 
 pytestmark = pytest.mark.skipif(not IS_ROOT, reason="libvirt needs root to give QEMU a mount namespace")
 

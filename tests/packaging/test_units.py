@@ -32,7 +32,8 @@ def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, t
     vm.sh("systemctl start cotime-host; cotime provision lathe")
     vm.sh("sleep 1; wget -q -O - http://127.0.0.1:9788/metrics | grep -q lathe")
 
-    for unit, files in (("cotime-host", "/dev/shm/cotime/ring /dev/shm/cotime/guest-*"),
+    shared = "/dev/shm/cotime/ring /dev/shm/cotime/guest-*"
+    for unit, files in (("cotime-standby", shared), ("cotime-host", shared),
                         ("cotime-guest", "/run/cotime/clock")):
         vm.sh(f"systemctl start {unit}; sleep 3")
         assert vm.show(unit, "NRestarts") == "0"
@@ -50,7 +51,8 @@ def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, t
     vm.sh("echo 'nonsense = 1' >/etc/cotime/host.toml; ! systemctl start cotime-host; sleep 3")
     assert 2 <= int(vm.sh("journalctl -u cotime-host | grep -c nonsense")) <= 4
     assert vm.show("cotime-guest", "ActiveState") == "inactive", "a unit that was stopped stays so"
-    vm.sh(": >/etc/cotime/host.toml; sleep 2; systemctl -q is-active cotime-host")
+    vm.sh("! systemctl start cotime-standby; : >/etc/cotime/host.toml; sleep 2")
+    assert vm.sh("systemctl is-active cotime-host cotime-standby").split() == ["active", "active"]
 
 
 def test_the_daemon_outlasts_its_cpu_and_its_vms_and_shares_its_settings(image, start, tmp_path):

@@ -7,7 +7,7 @@ import pytest
 from image import Image
 from known_bug import known_bug, the_bug
 from rig import daemon_command, wait_for
-from vm import Judge, Vm, make_post, post_device, provision, start_relay
+from vm import Judge, Vm, await_bound, make_post, post_device, provision, start_relay
 
 # As some distributions have it. It also notes what an application reads just before.
 ONLINE_RULE = ('ACTION=="add", SUBSYSTEM=="cpu", ATTR{online}=="0", '
@@ -104,15 +104,38 @@ def test_a_hosts_cpu_that_comes_online_marks_its_guests_with_no_daemon(image, st
     assert json.loads(host.sh(f"cotime mark lathe --regions {moved} --json"))["markers"] == {"lathe": 2}
 
 
+def test_a_driver_that_has_not_had_the_packages_option_refuses_writes_too(image, start, tmp_path):
+    """The shell's own modprobe skips modprobe.d, so the driver starts as a built-in one does."""
+    vm = Vm(start, image, tmp_path)
+    vm.sh("modprobe msr; udevadm settle")
+    assert "not permitted" in vm.attempt(f"{WRITE_TSC} 2>&1")[0]
+    vm.sh("rmmod msr; modprobe msr allow_writes=on; udevadm settle")
+    assert vm.sh("cat /sys/module/msr/parameters/allow_writes") == "on"
+
+
+def boot_with_writes_allowed(image, regions, start, folder):
+    """udev would see a write a moment later, so it is held back."""
+    start(daemon_command(regions, folder))
+    vm = Vm(start, image, folder, *provision(regions, "pmem"))
+    await_bound(vm)
+    vm.sh("modprobe msr allow_writes=on; udevadm settle; udevadm control --stop-exec-queue")
+    return vm
+
+
+def bound_after(vm, command):
+    return json.loads(vm.sh(f"{command}; cotime now --json").splitlines()[-1])["error_ns"]
+
+
+def test_the_agent_alone_takes_the_bound_away_within_a_second_of_a_write(image, regions, start, tmp_path):
+    vm = boot_with_writes_allowed(image, regions, start, tmp_path)
+    assert bound_after(vm, "sleep 1") < 2**63 - 1
+    assert bound_after(vm, f"{WRITE_TSC} 2>/dev/null; sleep 1") == 2**63 - 1
+
+
 @known_bug("moved-tsc-is-seen-only-afterwards")
 def test_no_reading_has_a_bound_after_a_write_that_root_has_allowed(image, regions, start, tmp_path):
-    start(daemon_command(regions, tmp_path))
-    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"))
-    wait_for(lambda: '"error_ns"' in (said := vm.attempt("cotime now --json")[0])
-             and json.loads(said)["error_ns"] < 2**63 - 1, 120, "bound")
-    # These two would see it a moment later. Holding them back makes that moment last.
-    vm.sh("modprobe msr allow_writes=on; udevadm settle")
-    vm.sh("udevadm control --stop-exec-queue; systemctl stop cotime-guest")
-    reading = json.loads(vm.sh(f"{WRITE_TSC} 2>/dev/null; cotime now --json"))
+    vm = boot_with_writes_allowed(image, regions, start, tmp_path)
+    at_once = bound_after(vm, f"systemctl stop cotime-guest; {WRITE_TSC} 2>/dev/null")
+    assert bound_after(vm, "udevadm control --start-exec-queue; udevadm settle") == 2**63 - 1
     with the_bug():
-        assert reading["error_ns"] == 2**63 - 1
+        assert at_once == 2**63 - 1

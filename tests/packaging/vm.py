@@ -13,8 +13,9 @@ import time
 from image import kernel_of
 from rig import Witness, cotime, wait_for
 
-# An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays.
-KERNEL_ARGUMENTS = ("console=ttyS0 quiet panic=-1 tsc=reliable no_timer_check cryptomgr.notests "
+# An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays. With random
+# addresses, the emulator would translate each library again for each process.
+KERNEL_ARGUMENTS = ("console=ttyS0 quiet panic=-1 tsc=reliable no_timer_check cryptomgr.notests norandmaps "
                     "rdinit=/usr/lib/systemd/systemd systemd.unit=multi-user.target systemd.getty_auto=0")
 # The guest, the daemon and the judge each need a core for SYNCED. With fewer, this bound still shows that
 # exchanges are completing.
@@ -54,9 +55,10 @@ class Shell:
         self.line.sendall(f"{command}\n".encode())
 
     def attempt(self, command):
+        began = time.monotonic()
         self.send(command)
         output, status = self.output_and_status()
-        print(output[-300:])
+        print(f"{output[-300:]}\n[{status} after {time.monotonic() - began:.1f} s]")
         return output, status
 
     def sh(self, command):
@@ -64,34 +66,56 @@ class Shell:
         assert status == 0, f"{command}\n{output}\n{self.attempt('journalctl -n 15')[0]}"
         return output
 
+    def write(self, path, *lines):
+        self.sh(f"mkdir -p $(dirname {path}); printf '%s\\n' {' '.join(map(json.dumps, lines))} >{path}")
+
     def show(self, unit, name):
         return self.sh(f"systemctl show --value -p {name} {unit}")
 
 
-class Vm(Shell):
-    def __init__(self, start, image, folder, *qemu_arguments, memory="512M", kernel_arguments=""):
-        line, qemus_line = socket.socketpair()
-        super().__init__(line, folder / "console")
+class Monitor:
+    """A QEMU, and its QMP monitor."""
+
+    def __init__(self, start, command, pass_fds=()):
         self.monitor, qemus_monitor = socket.socketpair()
-        self.process = start([
-            "qemu-system-x86_64", "-accel", "tcg", "-m", f"{memory},maxmem=8G", "-nodefaults",
-            "-display", "none", "-no-reboot", "-kernel", kernel_of(image), "-initrd", image,
-            "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}", "-serial", f"file:{self.console}",
-            "-chardev", f"socket,id=shell,fd={qemus_line.fileno()}", "-serial", "chardev:shell",
-            "-chardev", f"socket,id=qmp,fd={qemus_monitor.fileno()}", "-mon", "chardev=qmp,mode=control",
-            *qemu_arguments,
-        ], pass_fds=[qemus_line.fileno(), qemus_monitor.fileno()])
-        qemus_line.close()
+        qmp = ["-chardev", f"socket,id=qmp,fd={qemus_monitor.fileno()}", "-mon", "chardev=qmp,mode=control"]
+        self.process = start([*command, *qmp], pass_fds=[*pass_fds, qemus_monitor.fileno()])
         qemus_monitor.close()
         self.replies = self.monitor.makefile()
         self.qmp("qmp_capabilities")
-        self.output_and_status()
 
     def qmp(self, command, **arguments):
         self.monitor.sendall(json.dumps({"execute": command, "arguments": arguments}).encode())
         while "return" not in (reply := json.loads(self.replies.readline())):
             assert "error" not in reply, reply
         return reply["return"]
+
+    def hmp(self, command):
+        return self.qmp("human-monitor-command", **{"command-line": command})
+
+
+class Vm(Shell, Monitor):
+    def __init__(self, start, image, folder, *qemu_arguments, memory="512M", kernel_arguments=""):
+        line, qemus_line = socket.socketpair()
+        Shell.__init__(self, line, folder / "console")
+        Monitor.__init__(self, start, [
+            "qemu-system-x86_64", "-accel", "tcg", "-m", f"{memory},maxmem=8G", "-nodefaults",
+            "-display", "none", "-no-reboot", "-kernel", kernel_of(image), "-initrd", image,
+            "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}", "-serial", f"file:{self.console}",
+            "-chardev", f"socket,id=shell,fd={qemus_line.fileno()}", "-serial", "chardev:shell",
+            *qemu_arguments,
+        ], pass_fds=[qemus_line.fileno()])
+        qemus_line.close()
+        if "-incoming" not in qemu_arguments:
+            self.output_and_status()
+
+
+def await_bound(vm):
+    def has_bound():
+        reading, status = vm.attempt("systemctl -q is-active cotime-guest && cotime now --json 2>/dev/null")
+        return status == 0 and json.loads(reading)["error_ns"] < WORKING_BOUND_NS
+
+    wait_for(has_bound, 120, "bound")
 
 
 def make_post(file):
@@ -128,6 +152,19 @@ def note_if_synced_is_not_judged():
     if not CAN_SYNC:
         from prerequisites import go_without  # It needs pytest, which a VM that is driven by hand does not.
         go_without("four cores, to judge SYNCED in an emulated VM")
+
+
+def assert_all_synced(tally):
+    print(tally)
+    assert tally["readings"] > 0 and (tally["synced"] == tally["readings"] or not CAN_SYNC), tally
+
+
+def start_standby(start, command, log, **options):
+    """Starts a standby by the daemon's command, and waits until the daemon has handed it the one guest."""
+    with log.open("w") as output:
+        standby = start([*command, "--standby"], stdout=output, stderr=output, **options)
+    wait_for(lambda: "standing by for 1 " in log.read_text(), 20, "standby")
+    return standby
 
 
 class Judge(Witness):

@@ -13,9 +13,9 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
 #include "packaging/post.h"
-#include "regions/regions.h"
+#include "protocol/regions/regions.h"
 
 namespace cotime {
 namespace {

@@ -21,8 +21,12 @@ class AccessTrap {
     int locked = 0;
   };
 
-  explicit AccessTrap(std::vector<std::span<std::byte>> ranges, int usual = PROT_READ | PROT_WRITE)
-      : ranges_(std::move(ranges)), usual_(usual) {
+  // It runs in the signal's handler, before the instruction does. It may end this trap, and begin another.
+  using BeforeAccess = void (*)(const std::byte* address, mcontext_t& thread);
+
+  explicit AccessTrap(std::vector<std::span<std::byte>> ranges, int usual = PROT_READ | PROT_WRITE,
+                      BeforeAccess before_access = nullptr)
+      : ranges_(std::move(ranges)), usual_(usual), before_access_(before_access) {
     active = this;
     before_fault_ = handle(SIGSEGV, on_fault);
     before_step_ = handle(SIGTRAP, on_step);
@@ -73,6 +77,9 @@ class AccessTrap {
     ++((registers[REG_ERR] & kWasWrite) != 0 ? active->counts_.stores : active->counts_.loads);
     // NOLINTNEXTLINE(performance-no-int-to-ptr): the register holds an address.
     if (locks(reinterpret_cast<const std::uint8_t*>(registers[REG_RIP]))) ++active->counts_.locked;
+    if (active->before_access_ != nullptr)
+      active->before_access_(address, static_cast<ucontext_t*>(context)->uc_mcontext);
+    if (active == nullptr) return;
     active->protect(active->usual_);
     registers[REG_EFL] |= kSingleStep;
   }
@@ -89,6 +96,7 @@ class AccessTrap {
   static inline AccessTrap* active = nullptr;
   std::vector<std::span<std::byte>> ranges_;
   int usual_;
+  BeforeAccess before_access_;
   Counts counts_;
   struct sigaction before_fault_{};
   struct sigaction before_step_{};

@@ -3,7 +3,7 @@
 #include <memory>
 #include <thread>
 
-#include "transport/layout.h"
+#include "protocol/transport/layout.h"
 
 namespace cotime {
 

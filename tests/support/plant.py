@@ -2,12 +2,13 @@
 
 import json
 import socket
+import struct
 import subprocess
-import tempfile
 import time
 from pathlib import Path
 
 import pytest
+from evidence import scratch_folder
 from rig import PREFIX, cotime, wait_for
 
 
@@ -32,6 +33,20 @@ class Plant:
         self.daemon = self.start(PREFIX / "bin/cotime-host", "--regions", self.regions,
                                  "--state", state or self.folder / "host", "--metrics", metrics, *flags,
                                  **options)
+
+    def start_standby(self, *flags, **options):
+        self.standby = self.start(PREFIX / "bin/cotime-host", "--standby", "--regions", self.regions, *flags,
+                                  **options)
+
+    def wait_for_standby(self, guests):
+        """Until it has that many guests, and has looked since this call. See protocol/records/duty.h."""
+        def stands_by():
+            ready, count = struct.unpack_from("<40xqQ", (self.regions / "daemon.notes").read_bytes())
+            return ready > began and count == guests
+
+        began = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+        wait_for((self.regions / "daemon.notes").exists, 20, "the daemon's notes")
+        wait_for(stands_by, 20, "the standby")
 
     def start_agent(self, name, *flags, state=None, **options):
         self.agents[name] = self.start(PREFIX / "bin/cotime-guest", "--regions", self.regions, "--name", name,
@@ -85,13 +100,12 @@ class Plant:
 @pytest.fixture
 def plant():
     # Short paths, since chronyd's socket must fit a socket address.
-    with tempfile.TemporaryDirectory(prefix="cotime-test-") as folder, \
-            tempfile.TemporaryDirectory(prefix="cotime-test-", dir="/dev/shm") as regions:
-        plant = Plant(Path(folder), Path(regions))
+    with scratch_folder() as folder, scratch_folder("/dev/shm") as regions:
+        plant = Plant(folder, regions)
         yield plant
         for process in plant.processes:
             plant.kill(process)
-        for alias in Path("/dev/shm").glob(f"{Path(regions).name}-*"):  # `cotime provision` makes them.
+        for alias in Path("/dev/shm").glob(f"{regions.name}-*"):  # `cotime provision` makes them.
             alias.unlink()
 
 

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <string>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
 
 namespace cotime {
 

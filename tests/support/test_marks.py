@@ -1,10 +1,12 @@
 """Neither a known bug nor a missing prerequisite can hide anything else."""
 
+import ast
 import os
 import subprocess
 import sys
 
 import pytest
+from rig import SOURCE
 
 HEAD = """
 import pytest
@@ -30,3 +32,26 @@ def test_the_outcome(tmp_path, mark, body, by_hand, in_ci):
                                 env=os.environ | {"CI": ci, "COTIME_SKIPPED_CHECKS": ""}, cwd=tmp_path,
                                 capture_output=True, text=True)
         assert result.stdout.splitlines()[-1].startswith(f"1 {outcome} in"), result.stdout
+
+
+def expects_failure(text):
+    """Whether the code names pytest's call or its mark, in any way."""
+    names = (getattr(node, field, None) for node in ast.walk(ast.parse(text))
+             for field in ("id", "attr", "name", "value"))
+    return "xfail" in names
+
+
+@pytest.mark.parametrize("text", [
+    "pytest.xfail('now and then')",
+    "@pytest.mark.xfail\ndef test_it(): pass",
+    "pytest.param(1, marks=pytest.mark.xfail(strict=False))",
+    "from pytest import xfail as excuse",
+    "request.node.add_marker('xfail')",
+])
+def test_a_failure_that_may_also_pass_is_found(text):
+    assert expects_failure(text)
+
+
+def test_only_known_bug_expects_a_failure():
+    files = [file for file in (SOURCE / "tests").rglob("*.py") if expects_failure(file.read_text())]
+    assert sorted(file.name for file in files) == ["known_bug.py", "test_marks.py"]

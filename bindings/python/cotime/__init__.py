@@ -2,9 +2,9 @@
 
 from cotime._native import Bridge, Clock, Cycle, Stamp, Watch
 from cotime._values import (READING_DTYPE, READING_FORMAT, STAMP_SIZE, UNBOUNDED, Limit, Notice, Outcome,
-                            Program, Reading, Reason, Source, SourceState, Standing, Status, Tick, Timescale,
-                            Wake)
+                            Program, Quality, Reading, Reason, SmpSynch, Source, SourceState, Standing,
+                            Status, Tick, Timescale, Wake)
 
 __all__ = ["READING_DTYPE", "READING_FORMAT", "STAMP_SIZE", "UNBOUNDED", "Bridge", "Clock", "Cycle", "Limit",
-           "Notice", "Outcome", "Program", "Reading", "Reason", "Source", "SourceState", "Stamp", "Standing",
-           "Status", "Tick", "Timescale", "Wake", "Watch"]
+           "Notice", "Outcome", "Program", "Quality", "Reading", "Reason", "SmpSynch", "Source",
+           "SourceState", "Stamp", "Standing", "Status", "Tick", "Timescale", "Wake", "Watch"]

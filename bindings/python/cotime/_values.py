@@ -60,6 +60,12 @@ class Program(enum.IntEnum):
     CHRONYD = 2
 
 
+class SmpSynch(enum.IntEnum):
+    NONE = 0
+    LOCAL = 1
+    GLOBAL = 2
+
+
 class Reading(NamedTuple):
     time_ns: int
     error_ns: int
@@ -92,6 +98,17 @@ class Source(NamedTuple):
     clock_class: int
     id: int
     offset_ns: int
+
+
+class Quality(NamedTuple):
+    """The word of the host's time daemon and of its grandmaster. None of it is proved."""
+
+    smp_synch: SmpSynch
+    clock_class: int
+    clock_accuracy: int
+    grandmaster: int
+    accuracy_ns: int
+    unproved_error_ns: int
 
 
 class _StandingTuple(NamedTuple):

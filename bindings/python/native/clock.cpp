@@ -9,14 +9,16 @@ using Clock = Holder<Handle>;
 
 int open(PyObject* self, PyObject* arguments, PyObject* keywords) {
   PyObject* given = Py_None;
-  if (!parse(arguments, keywords, "|O:Clock", std::array{"path"}, &given)) return -1;
+  int observer = 0;
+  if (!parse(arguments, keywords, "|O$p:Clock", std::array{"path", "observer"}, &given, &observer)) return -1;
   const Owned path = own(given == Py_None ? Py_NewRef(given) : PyOS_FSPath(given));
   PyObject* bytes = nullptr;
   if (!path || (given != Py_None && PyUnicode_FSConverter(path.get(), static_cast<void*>(&bytes)) == 0))
     return -1;
   const Owned encoded = own(bytes);
   cotime_clock* handle = nullptr;
-  if (const int result = cotime_open(encoded ? PyBytes_AsString(bytes) : nullptr, &handle); result < 0) {
+  const auto opener = observer != 0 ? cotime_open_observer : cotime_open;
+  if (const int result = opener(encoded ? PyBytes_AsString(bytes) : nullptr, &handle); result < 0) {
     raise(result, path.get());
     return -1;
   }
@@ -98,6 +100,17 @@ PyObject* host_standing(PyObject* self, PyObject* /*unused*/) {
   return result < 0 ? raise(result) : to_python(standing);
 }
 
+PyObject* host_quality(PyObject* self, PyObject* arguments, PyObject* keywords) {
+  std::int64_t own_error = 0;
+  std::int64_t limit = 0;
+  if (!parse(arguments, keywords, "ll", std::array{"own_error_ns", "limit_ns"}, &own_error, &limit) ||
+      open_handle(self) == nullptr)
+    return nullptr;
+  cotime_quality quality{};
+  const int result = cotime_host_quality(open_handle(self), own_error, limit, &quality);
+  return result < 0 ? raise(result) : to_python(quality);
+}
+
 }  // namespace
 
 PyObject* define_clock() {
@@ -113,6 +126,8 @@ PyObject* define_clock() {
        "wait_until(deadline_ns, tolerance_ns, max_error_ns) -> Wake; other threads run meanwhile"},
       {"cycle", method(cycle), kNamed,
        "cycle(period_ns, phase_ns, tolerance_ns, max_error_ns, timescale=Timescale.REFERENCE) -> Cycle"},
+      {"cycle_hz", method(cycle_hz), kNamed,
+       "cycle_hz(hz, phase_ns, tolerance_ns, max_error_ns, timescale=Timescale.REFERENCE) -> Cycle"},
       {"watch", method(watch), kNamed, "watch(notice_ns, interval_ns) -> Watch"},
       {"bridge", method(bridge), kNamed, "bridge(kernel_clock, limit_ppm=0) -> Bridge"},
       {"stamp", stamp, METH_NOARGS, "stamp() -> Stamp"},
@@ -122,6 +137,8 @@ PyObject* define_clock() {
       {"from_utc", method(translate_back<cotime_from_utc>), kNamed, "from_utc(time_ns) -> Reading"},
       {"from_tai", method(translate_back<cotime_from_tai>), kNamed, "from_tai(time_ns) -> Reading"},
       {"host_standing", host_standing, METH_NOARGS, "host_standing() -> Standing"},
+      {"host_quality", method(host_quality), kNamed,
+       "host_quality(own_error_ns, limit_ns) -> Quality; none of it is proved"},
       {"stamp_into", stamp_into, METH_VARARGS, "stamp_into(stamps, index)"},
       {"convert_into", convert_into, METH_VARARGS, "convert_into(stamps, readings) -> count"},
       {"to_utc_into", to_utc_into, METH_VARARGS, "to_utc_into(readings, results) -> count"},
@@ -131,7 +148,8 @@ PyObject* define_clock() {
       {},
   });
   static std::array documentation = std::to_array(
-      "Opens the page at `path`, else $COTIME_CLOCK, else /run/cotime/clock. Threads may share it.");
+      "Opens the page at `path`, else $COTIME_CLOCK, else /run/cotime/clock. Threads may share it. "
+      "With observer=True it is never a member.");
   std::array slots{slot(Py_tp_new, Clock::create),        slot(Py_tp_init, open),
                    slot(Py_tp_dealloc, Clock::destroy),   slot(Py_tp_methods, methods.data()),
                    slot(Py_tp_doc, documentation.data()), PyType_Slot{}};

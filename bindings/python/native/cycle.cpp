@@ -98,6 +98,29 @@ PyObject* close(PyObject* self, PyObject* /*arguments*/) {
   Py_RETURN_NONE;
 }
 
+// `first` names the argument that gives the period or the rate.
+PyObject* make_cycle(decltype(cotime_cycle_open_on)& opener, const char* format, const char* first,
+                     PyObject* clock, PyObject* arguments, PyObject* keywords) {
+  std::int64_t period_or_rate = 0;
+  std::int64_t phase_ns = 0;
+  std::int64_t tolerance_ns = 0;
+  std::int64_t max_error_ns = 0;
+  int timescale = COTIME_REFERENCE;
+  if (!parse(arguments, keywords, format,
+             std::array{first, "phase_ns", "tolerance_ns", "max_error_ns", "timescale"}, &period_or_rate,
+             &phase_ns, &tolerance_ns, &max_error_ns, &timescale) ||
+      open_handle(clock) == nullptr)
+    return nullptr;
+  cotime_cycle* opened = nullptr;
+  const int result =
+      opener(open_handle(clock), timescale, period_or_rate, phase_ns, tolerance_ns, max_error_ns, &opened);
+  if (result < 0) return raise(result);
+  OpenCycle open{Holder<Handle>::of(clock), {opened, cotime_cycle_close}};
+  PyObject* const self = Cycle::create(cycle_type);
+  if (self != nullptr) Cycle::of(self) = std::move(open);
+  return self;
+}
+
 }  // namespace
 
 PyObject* define_cycle() {
@@ -119,24 +142,11 @@ PyObject* define_cycle() {
 }
 
 PyObject* cycle(PyObject* clock, PyObject* arguments, PyObject* keywords) {
-  std::int64_t period_ns = 0;
-  std::int64_t phase_ns = 0;
-  std::int64_t tolerance_ns = 0;
-  std::int64_t max_error_ns = 0;
-  int timescale = COTIME_REFERENCE;
-  if (!parse(arguments, keywords, "llll|i:cycle",
-             std::array{"period_ns", "phase_ns", "tolerance_ns", "max_error_ns", "timescale"}, &period_ns,
-             &phase_ns, &tolerance_ns, &max_error_ns, &timescale) ||
-      open_handle(clock) == nullptr)
-    return nullptr;
-  cotime_cycle* opened = nullptr;
-  const int result = cotime_cycle_open_on(open_handle(clock), timescale, period_ns, phase_ns, tolerance_ns,
-                                          max_error_ns, &opened);
-  if (result < 0) return raise(result);
-  OpenCycle open{Holder<Handle>::of(clock), {opened, cotime_cycle_close}};
-  PyObject* const self = Cycle::create(cycle_type);
-  if (self != nullptr) Cycle::of(self) = std::move(open);
-  return self;
+  return make_cycle(cotime_cycle_open_on, "llll|i:cycle", "period_ns", clock, arguments, keywords);
+}
+
+PyObject* cycle_hz(PyObject* clock, PyObject* arguments, PyObject* keywords) {
+  return make_cycle(cotime_cycle_open_hz, "llll|i:cycle_hz", "hz", clock, arguments, keywords);
 }
 
 }  // namespace cotime::python

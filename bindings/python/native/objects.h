@@ -106,6 +106,7 @@ PyObject* from_kernel_into(PyObject* bridge, PyObject* arguments);
 // Methods of Clock.
 PyObject* bridge(PyObject* clock, PyObject* arguments, PyObject* keywords);
 PyObject* cycle(PyObject* clock, PyObject* arguments, PyObject* keywords);
+PyObject* cycle_hz(PyObject* clock, PyObject* arguments, PyObject* keywords);
 PyObject* watch(PyObject* clock, PyObject* arguments, PyObject* keywords);
 PyObject* stamp(PyObject* clock, PyObject* unused);
 PyObject* convert(PyObject* clock, PyObject* arguments, PyObject* keywords);

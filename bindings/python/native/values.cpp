@@ -20,6 +20,9 @@ struct Classes {
   PyObject* source;
   PyObject* source_state;
   PyObject* program;
+  PyObject* quality;
+  PyObject* smp_synch;
+  std::array<PyObject*, COTIME_SMP_SYNCH_GLOBAL + 1> smp_synchs;
   std::array<PyObject*, COTIME_SYNCED + 1> statuses;
   std::array<PyObject*, COTIME_UNTRUSTED + 1> outcomes;
 };
@@ -92,9 +95,11 @@ bool import_values() {
       !find(classes.tick, "Tick") || !find(classes.notice, "Notice") || !find(classes.standing, "Standing") ||
       !find(classes.status, "Status") || !find(classes.outcome, "Outcome") ||
       !find(classes.reason, "Reason") || !find(classes.limit, "Limit") || !find(classes.source, "Source") ||
-      !find(classes.source_state, "SourceState") || !find(classes.program, "Program"))
+      !find(classes.source_state, "SourceState") || !find(classes.program, "Program") ||
+      !find(classes.quality, "Quality") || !find(classes.smp_synch, "SmpSynch"))
     return false;
-  return list_members(classes.status, classes.statuses) && list_members(classes.outcome, classes.outcomes);
+  return list_members(classes.status, classes.statuses) && list_members(classes.outcome, classes.outcomes) &&
+         list_members(classes.smp_synch, classes.smp_synchs);
 }
 
 PyObject* to_python(const cotime_reading& reading) {
@@ -117,6 +122,13 @@ PyObject* to_python(const cotime_standing& standing) {
       standing.steps, standing.breaches));
   return tuple && PyObject_SetAttrString(tuple.get(), "__dict__", by_name.get()) == 0 ? tuple.release()
                                                                                       : nullptr;
+}
+
+PyObject* to_python(const cotime_quality& quality) {
+  return named_tuple(classes.quality, Py_NewRef(classes.smp_synchs.at(quality.smp_synch)),
+                     PyLong_FromLong(quality.clock_class), PyLong_FromLong(quality.clock_accuracy),
+                     PyLong_FromUnsignedLong(quality.grandmaster), PyLong_FromLong(quality.accuracy_ns),
+                     PyLong_FromLong(quality.unproved_error_ns));
 }
 
 Verdict::Verdict(PyObject* blank)

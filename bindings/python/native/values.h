@@ -20,6 +20,7 @@ using Owned = std::unique_ptr<PyObject, void (*)(PyObject*)>;
 
 [[nodiscard]] PyObject* to_python(const cotime_reading& reading);
 [[nodiscard]] PyObject* to_python(const cotime_standing& standing);
+[[nodiscard]] PyObject* to_python(const cotime_quality& quality);
 [[nodiscard]] PyObject* notice_of(int reason, const cotime_reading& reading, std::int64_t synced_until_ns);
 
 // The result of one wait. Its tuples are made beforehand, since making one can set off a garbage collection,

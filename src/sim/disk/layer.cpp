@@ -6,7 +6,7 @@
 #include <new>
 #include <thread>
 
-#include "platform/file_facts.h"
+#include "common/platform/file_facts.h"
 #include "sim/disk/disk.h"
 #include "sim/disk/platter.h"
 

@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "store/database.h"
-#include "store/local_store.h"
+#include "storage/store/database.h"
+#include "storage/store/local_store.h"
 
 namespace cotime::sim::disk {
 

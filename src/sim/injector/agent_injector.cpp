@@ -8,7 +8,7 @@
 #include <thread>
 #include <utility>
 
-#include "regions/regions.h"
+#include "protocol/regions/regions.h"
 #include "sim/injector/process_tree.h"
 #include "sim/injector/stage.h"
 #include "sim/injector/traffic.h"
@@ -58,16 +58,17 @@ class AgentInjector final : public platform::FaultPoints {
   }
 
   // Time that the guest spends frozen does not count.
-  void sleep_for(Nanos time) override {
+  bool sleep_for(Nanos time, const platform::Bell& bell) override {
     const Nanos began = stage_.board.now();
     Nanos frozen = board_.frozen_for;
     const Nanos due = began + time - frozen;
-    FaultPoints::sleep_for(time);
-    while (frozen != board_.frozen_for.load()) {
+    bool rung = bell.sleep_for(time);
+    while (!rung && frozen != board_.frozen_for.load()) {
       frozen = board_.frozen_for;
-      FaultPoints::sleep_for(due + frozen - stage_.board.now());
+      rung = bell.sleep_for(due + frozen - stage_.board.now());
     }
     board_.rounds_due.push(std::min(due + frozen, stage_.board.now()));
+    return rung;
   }
 
   void streaming() override {

@@ -10,7 +10,7 @@
 #include <climits>
 #include <cstdint>
 
-#include "platform/counter.h"
+#include "common/platform/counter.h"
 #include "sim/injector/machine_time.h"
 #include "sim/injector/tape.h"
 #include "sim/judge/evidence.h"

@@ -1,7 +1,7 @@
 // The truth: this machine's CLOCK_MONOTONIC_RAW. Only the simulator's own code may read it in a guest.
 #pragma once
 
-#include "base/kernel_clocks.h"
+#include "common/base/kernel_clocks.h"
 
 namespace cotime::sim {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "platform/procfs.h"
+#include "common/platform/procfs.h"
 
 namespace cotime::sim {
 namespace {

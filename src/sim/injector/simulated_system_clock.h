@@ -1,7 +1,7 @@
 // Shows the daemon a scenario's system clock, as a kernel would. This machine's is never touched.
 #pragma once
 
-#include "platform/system_clock.h"
+#include "common/platform/system_clock.h"
 #include "sim/injector/board.h"
 #include "sim/scenario/host_system_clock.h"
 

@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "platform/fault_points.h"
-#include "platform/mapping.h"
+#include "common/platform/fault_points.h"
+#include "common/platform/mapping.h"
 #include "sim/injector/board.h"
 #include "sim/injector/workspace.h"
 

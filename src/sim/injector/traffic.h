@@ -4,10 +4,10 @@
 #include <filesystem>
 #include <optional>
 
-#include "platform/mapping.h"
+#include "common/platform/mapping.h"
+#include "protocol/transport/layout.h"
 #include "sim/injector/board.h"
 #include "sim/scenario/random.h"
-#include "transport/layout.h"
 
 namespace cotime::sim {
 

@@ -15,6 +15,14 @@ constexpr Nanos kPremature = 2s;
 constexpr Nanos kThinMargin = 100ms;  // On a path that only just passes, a slow spell this long ends SYNCED.
 constexpr Nanos kQuickRoundTrip{900};
 constexpr Nanos kQuickFor = 1s;
+constexpr Nanos kStalledRoundTrip = 100us;
+// A proof that has stood for this long leaves an agent little of the promised 3 s to go on waiting.
+constexpr Nanos kLongTrial = 2500ms;
+// A trial needs a bound of 940 ns. A burst merges exchanges that are some way apart, which can add a little.
+constexpr Nanos kTrialBound{945};
+// A longer silence counts as an outage, whatever caused it.
+constexpr Nanos kSilence = 400ms;
+constexpr Nanos kAmpleMargin = 200ms;
 
 SpanSet prolonged(const SpanSet& set, Nanos by) {
   std::vector<Span> spans = set.spans();
@@ -76,6 +84,21 @@ Span silence_around(const Hearing& hearing, Nanos moment) {
           next == bursts.end() ? hearing.scenario.length : next->at};
 }
 
+// For each round in the span, when its last exchange that met no stall was completed.
+std::vector<Nanos> served_rounds(const Hearing& hearing, const Span& span) {
+  const std::vector<Burst>& bursts = hearing.evidence().exchanges.bursts;
+  const std::vector<Nanos>& starts = hearing.evidence().round_starts;
+  const auto round_at = [&](Nanos time) { return std::ranges::upper_bound(starts, time); };
+  std::vector<Nanos> rounds;
+  for (auto burst = std::ranges::lower_bound(bursts, span.at, {}, &Burst::at);
+       burst != bursts.end() && burst->at <= span.until; ++burst) {
+    if (burst->round_trip > kStalledRoundTrip) continue;
+    if (!rounds.empty() && round_at(rounds.back()) == round_at(burst->at)) rounds.pop_back();
+    rounds.push_back(burst->at);
+  }
+  return rounds;
+}
+
 class Inquest {
  public:
   Inquest(const Hearing& hearing, const Provable& provable)
@@ -86,6 +109,7 @@ class Inquest {
         set_aside_(
             prolonged(timeline_.of({Cause::kBoot, Cause::kRogue, Cause::kPause}), kFirstRound + period_)),
         outages_(prolonged(timeline_.of({Cause::kDaemonOutage, Cause::kAgentOutage}), kFirstRound)),
+        interruptions_(timeline_.of({Cause::kPause, Cause::kDaemonOutage, Cause::kAgentOutage})),
         worsenings_(worsenings_of(hearing)),
         quick_(quick_spells(hearing, period_)) {}
 
@@ -110,7 +134,28 @@ class Inquest {
     if (provable_.holds(leaving.at, leaving.until)) return Avoidable::kStillProved;
     if (earlier != nullptr && entered_too_soon(*earlier, leaving)) return Avoidable::kEnteredTooSoon;
     if (in_short_outage(leaving)) return Avoidable::kShortOutage;
+    if (in_single_failure(leaving)) return Avoidable::kSingleFailure;
     return std::nullopt;
+  }
+
+  // Whether the promised recovery called for the entry that ended `gap`. This looks at no exchange after the
+  // entry, so no later luck changes the answer. See journal/bugs/lucky-guest-enters-too-soon.md.
+  [[nodiscard]] bool entry_was_due(const Gap& gap) const {
+    const Nanos entered = gap.span.until;
+    if (provable_.holds(entered, entered + kAmpleMargin - kFirstRound, kSyncedLimit)) return true;
+    std::optional<Nanos> previous;
+    Nanos recovery_began{};
+    bool has_lapsed = false;
+    for (const Nanos round : served_rounds(hearing_, gap.span)) {
+      if (!previous || round - *previous > kSilence || interruptions_.touches({*previous, round})) {
+        recovery_began = round;
+        has_lapsed = false;
+      }
+      previous = round;
+      const bool on_trial = round > std::max(recovery_began + kRecoveryLimit, entered - kLongTrial);
+      has_lapsed = has_lapsed || (on_trial && !provable_.holds(round, round, kTrialBound));
+    }
+    return !has_lapsed;
   }
 
  private:
@@ -142,12 +187,22 @@ class Inquest {
            2 * std::ranges::count_if(guests, slowed) > std::ssize(guests);
   }
 
+  // A steered reference leaves too little margin to ride one out.
   [[nodiscard]] bool in_short_outage(const Span& leaving) const {
+    if (hearing_.setup().steering_ppm != 0) return false;
     return std::ranges::any_of(outages_.touching(leaving), [&](const Span& outage) {
       const Nanos from = outage.at - kQuickFor;
       return outage.length() <= kRideThrough + kFirstRound && quick_.covers({from, outage.at}) &&
              !timeline_.fresh_starts().touches({from, leaving.until});
     });
+  }
+
+  // A margin that something else had worn thin may run out in any take-over.
+  [[nodiscard]] bool in_single_failure(const Span& leaving) const {
+    const Span silence = silence_around(hearing_, leaving.until);
+    const Span waited{silence.at, leaving.until};
+    return cause_of(leaving) == DropoutCause::kOther && waited.length() > period_ + kThinMargin &&
+           timeline_.single_failures().touches(waited) && !interruptions_.touches(waited);
   }
 
   const Hearing& hearing_;
@@ -156,6 +211,7 @@ class Inquest {
   Nanos period_;
   SpanSet set_aside_;
   SpanSet outages_;
+  SpanSet interruptions_;
   SpanSet worsenings_;
   SpanSet quick_;
 };
@@ -193,7 +249,8 @@ void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const 
     if (gap.last_synced != Gap::kNever && !inquest.sets_aside(leaving)) {
       const Span silence = silence_around(hearing, span.at);
       findings.dropouts.push_back({span, inquest.cause_of(leaving), inquest.avoidable(leaving, earlier),
-                                   silence.length(), span.at - silence.at});
+                                   silence.length(), span.at - silence.at,
+                                   earlier != nullptr && inquest.entry_was_due(*earlier)});
     }
     earlier = &gap;
   }

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/calibration.h"
+#include "common/base/calibration.h"
 #include "sim/judge/exchange_log.h"
 #include "sim/judge/reader_log.h"
 #include "sim/judge/translation_log.h"
@@ -101,6 +101,7 @@ struct Evidence {
   std::vector<LandedFault> faults;
   std::vector<std::uint64_t> hits;  // For each event: FaultDraws' counts, or the neighbours' messages.
   std::optional<Usage> daemon;
+  std::optional<Usage> standby;
   Nanos overrun{};  // For how long a simulator that fell behind ran on past the scenario's end.
   std::optional<HostFacts> host;
   // What fails a run by itself, such as a crash or a second daemon that was not refused. One sentence each.

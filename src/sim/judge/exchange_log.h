@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "ptp/sample.h"
+#include "protocol/ptp/sample.h"
 
 namespace cotime::sim {
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <span>
 
-#include "rounds/timetable.h"
+#include "servo/rounds/timetable.h"
 #include "sim/judge/checks.h"
 
 namespace cotime::sim {

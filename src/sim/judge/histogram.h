@@ -8,7 +8,7 @@
 #include <cmath>
 #include <cstdint>
 
-#include "base/time.h"
+#include "common/base/time.h"
 
 namespace cotime::sim {
 

@@ -113,7 +113,8 @@ class Corridor {
 }  // namespace
 
 Provable::Provable(const GuestSetup& setup, const ExchangeLog& exchanges, const Timeline& timeline) {
-  const sync::Settings settings = setup.agent_settings();
+  sync::Settings settings = setup.agent_settings();
+  settings.envelope.step_ppm += 2 * setup.steering_ppm;  // From one end of the limit to the other.
   const SpanSet boots = timeline.of({Cause::kBoot, Cause::kRogue});
   intervals_.reserve(exchanges.bursts.size());
   std::optional<Corridor> corridor;
@@ -141,15 +142,14 @@ Provable::Provable(const GuestSetup& setup, const ExchangeLog& exchanges, const 
   }
 }
 
-bool Provable::Interval::holds_at(Nanos time) const {
+bool Provable::Interval::holds_at(Nanos time, Nanos limit) const {
   const double age = in_seconds(time - at);
-  return time < valid_until &&
-         width_ns + (growth_ppb + ramp_ppb_per_s * age) * age <= 2.0 * kProvableLimit.count();
+  return time < valid_until && width_ns + (growth_ppb + ramp_ppb_per_s * age) * age <= 2 * real(limit);
 }
 
-bool Provable::holds(Nanos known, Nanos time) const {
+bool Provable::holds(Nanos known, Nanos time, Nanos limit) const {
   const auto next = std::ranges::upper_bound(intervals_, known, {}, &Interval::at);
-  return next != intervals_.begin() && std::prev(next)->holds_at(time);
+  return next != intervals_.begin() && std::prev(next)->holds_at(time, limit);
 }
 
 SpanSet Provable::lasting(Nanos margin) const {

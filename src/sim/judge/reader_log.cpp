@@ -4,9 +4,9 @@
 #include <cmath>
 #include <utility>
 
-#include "clock/cover.h"
-#include "clock/epoch.h"
-#include "sync/settings.h"
+#include "clock/page/cover.h"
+#include "clock/page/epoch.h"
+#include "servo/sync/settings.h"
 
 namespace cotime::sim {
 namespace {

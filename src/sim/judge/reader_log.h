@@ -14,7 +14,7 @@
 #include <span>
 #include <type_traits>
 
-#include "clock/clock_model.h"
+#include "clock/page/clock_model.h"
 #include "sim/judge/histogram.h"
 #include "sim/scenario/scenario.h"
 

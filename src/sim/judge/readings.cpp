@@ -108,9 +108,33 @@ bool has_lost_the_regions_folder(const Hearing& hearing, Nanos at) {
   });
 }
 
+// How far a lost file may put one handle below another. The lower one has stood at worst since the round
+// before SYNCED ended, and the higher one has followed at worst every leap of the counter.
+Nanos longest_fall(const Hearing& hearing, const ReaderLog& log, const Episode& episode) {
+  Nanos since = episode.read_before;
+  const auto heed = [&](std::span<const Gap> gaps) {
+    for (const Gap& gap : gaps) {
+      if (gap.span.at <= episode.span.until && episode.span.at <= gap.span.until)
+        since = std::min({since, gap.last_synced, gap.span.at});
+    }
+  };
+  heed(gaps_of(hearing));
+  heed(log.gaps.view());
+  Nanos fall = episode.span.until - since + period_of(hearing.setup());
+  for (const LandedFault& fault : hearing.all.faults) {
+    const Event& event = hearing.scenario.events.at(fault.event);
+    const auto* const pause = event.as<Pause>();
+    if (pause != nullptr && event.guests[hearing.guest] && fault.span.at <= episode.span.until)
+      fall += std::max(pause->jump, Nanos{0});
+  }
+  return fall;
+}
+
 bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
   const Timeline& timeline = hearing.timeline;
   if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
+  const bool has_fallen = check >= Check::kBelowObserver && check < Check::kUnset;
+  if (has_fallen && episode.worst > longest_fall(hearing, log, episode)) return false;
   switch (check) {
     case Check::kOvershoot:
       return overshoot_is_not_promised(hearing, episode);

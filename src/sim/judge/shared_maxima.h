@@ -9,8 +9,8 @@
 #include <optional>
 #include <span>
 
-#include "base/time.h"
-#include "clock/epoch.h"
+#include "clock/page/epoch.h"
+#include "common/base/time.h"
 
 namespace cotime::sim {
 

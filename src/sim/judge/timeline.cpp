@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/judge/clean_samples.h"
+#include "sim/judge/standby_cover.h"
 #include "sim/oscillator/oscillator.h"
 
 namespace cotime::sim {
@@ -82,17 +83,22 @@ Timeline::Timeline(const Scenario& scenario, const Evidence& evidence, std::size
 }
 
 void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
-  std::vector<Span> daemon_outages;
+  std::vector<Span> daemon_stops;
+  std::vector<Span> standby_stops;
   std::vector<Span> lost_regions;
   for (const LandedFault& fault : evidence.faults) {
     if (!strikes(fault, scenario, guest)) continue;
     const Event& event = scenario.events.at(fault.event);
-    if (event.stops(Process::kHost)) daemon_outages.push_back(fault.span);
+    if (event.stops(Process::kHost)) daemon_stops.push_back(fault.span);
+    if (event.stops(Process::kStandby)) standby_stops.push_back(fault.span);
     if (event.ends_epoch()) lost_regions.push_back(fault.span);
     if (event.ends_epoch() && event.as<FileLoss>() != nullptr) add({fault.span}, Cause::kLostFile);
     if (const auto cause = own_cause(event)) add({fault.span}, *cause);
   }
-  add(joined(daemon_outages, 0ns), Cause::kDaemonOutage);
+  const SpanSet no_daemon(std::move(daemon_stops));
+  const SpanSet unserved = no_daemon.without(standby_cover(scenario, evidence.faults, guest));
+  add(unserved.spans(), Cause::kDaemonOutage);
+  single_failures_ = (no_daemon | SpanSet(std::move(standby_stops))).without(unserved);
   fresh_starts_ = SpanSet(std::move(lost_regions));
 }
 

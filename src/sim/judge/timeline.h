@@ -19,7 +19,7 @@ enum class Cause : std::uint8_t {
   kBoot,
   kRogue,  // Ends in a boot.
   kPause,
-  kDaemonOutage,
+  kDaemonOutage,  // With no standby to serve in its place.
   kAgentOutage,
   kLostFile,  // The instant at which its page or region was lost.
   kNoCleanSample,
@@ -59,6 +59,9 @@ class Timeline {
 
   // While a load, a quota or gaps are in force. That excuses nothing.
   [[nodiscard]] const SpanSet& busy() const { return busy_; }
+
+  // While just one of the daemon and the standby is dead or hung, and the other has to serve. Nor does that.
+  [[nodiscard]] const SpanSet& single_failures() const { return single_failures_; }
 
   // The pauses in which its counter froze or jumped, marked or not.
   [[nodiscard]] const SpanSet& disruptions() const { return disruptions_; }
@@ -104,6 +107,7 @@ class Timeline {
   std::vector<Span> long_free_;                // Those of at least kRecoveryLimit.
   std::vector<std::pair<Span, Nanos>> debts_;  // Each leap, and the time for paying it back.
   SpanSet busy_;
+  SpanSet single_failures_;
   SpanSet disruptions_;
   SpanSet fresh_starts_;
   SpanSet in_doubt_;

@@ -26,7 +26,12 @@ bool TranslationLog::observe(const HostSystemClock& truth, const TranslatedReadi
   const auto& [time, error, status] = translated.result;
   const Span& bracket = translated.bracket;
   ++judged;
-  synced += status == clock::Status::kSynced ? 1 : 0;
+  if (status == clock::Status::kSynced) {
+    if (synced++ == 0) first_synced = bracket.at;
+  } else if (synced > 0 && bracket.at >= first_synced) {
+    ++lapsed;
+    last_lapse = std::max(last_lapse, bracket.at);
+  }
   if (status == clock::Status::kSynced && error > kSyncedLimit) {
     breaches.add({1, bracket.at, error - kSyncedLimit});
     return false;
@@ -66,6 +71,8 @@ void TranslationLog::add(const TranslationLog& other) {
   judged += other.judged;
   synced += other.synced;
   unbounded += other.unbounded;
+  lapsed += other.lapsed;
+  last_lapse = std::max(last_lapse, other.last_lapse);
   widest_bound = std::max(widest_bound, other.widest_bound);
   worst_added_error = std::max(worst_added_error, other.worst_added_error);
   breaches.add(other.breaches);

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "clock/clock_model.h"
+#include "clock/page/clock_model.h"
 #include "sim/scenario/host_system_clock.h"
 
 namespace cotime::sim {
@@ -29,6 +29,10 @@ struct TranslationLog {
   std::uint64_t judged;
   std::uint64_t synced;
   std::uint64_t unbounded;
+  // Those that were not SYNCED, of readings after the first that was, and the latest such reading.
+  std::uint64_t lapsed;
+  Nanos last_lapse;
+  Nanos first_synced;
   Nanos widest_bound;
   // Beyond the reading's own error, where the clock's rate was steady.
   Nanos worst_added_error;

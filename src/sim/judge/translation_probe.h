@@ -7,7 +7,7 @@
 #include <functional>
 #include <optional>
 
-#include "library/translator.h"
+#include "library/api/translator.h"
 #include "sim/judge/translation_log.h"
 
 namespace cotime::sim {

@@ -76,15 +76,18 @@ enum class Avoidable : std::uint8_t {
   kStillProved,     // The completed exchanges still proved 900 ns.
   kEnteredTooSoon,  // It entered SYNCED under 2 s before, and nothing has got worse since.
   kShortOutage,     // In an outage of up to 400 ms, after 1 s of round trips under 0.9 us.
+  kSingleFailure,   // Its exchanges ceased while the daemon or the standby had to serve without the other.
 };
-constexpr std::array<std::string_view, 3> kAvoidableNames{"still_proved", "entered_too_soon", "short_outage"};
+constexpr std::array<std::string_view, 4> kAvoidableNames{"still_proved", "entered_too_soon", "short_outage",
+                                                          "single_failure"};
 
 struct Dropout {
   Span span;
   DropoutCause cause = DropoutCause::kOther;
   std::optional<Avoidable> avoidable;
-  Nanos gap{};     // Between the exchanges before and after it began.
-  Nanos margin{};  // For which SYNCED outlasted the first of those.
+  Nanos gap{};                 // Between the exchanges before and after it began.
+  Nanos margin{};              // For which SYNCED outlasted the first of those.
+  bool entry_was_due = false;  // The exchanges before the last entry into SYNCED called for that entry.
 };
 
 struct GuestVerdict {

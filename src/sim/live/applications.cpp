@@ -11,7 +11,7 @@
 #include <span>
 #include <thread>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
 #include "sim/live/actuator.h"
 #include "sim/live/loads.h"
 #include "sim/live/mapped_file.h"

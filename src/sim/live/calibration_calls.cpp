@@ -6,7 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
 #include "sim/live/applications.h"
 
 namespace cotime::sim {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "regions/regions.h"
+#include "protocol/regions/regions.h"
 #include "sim/live/calibration_calls.h"
 #include "sim/live/guest_machine.h"
 #include "sim/live/host_machine.h"

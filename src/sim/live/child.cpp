@@ -16,9 +16,10 @@
 #include <cstring>
 #include <fstream>
 #include <thread>
+#include <utility>
 
-#include "base/errors.h"
-#include "platform/mapping.h"
+#include "common/base/errors.h"
+#include "common/platform/mapping.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/janitor.h"
 #include "sim/live/placement.h"
@@ -140,6 +141,24 @@ void run_as_process(const char* name, const std::function<void()>& body) {
   }));
 }
 
+void Dying::add(const std::vector<pid_t>& processes) {
+  processes_.insert(processes_.end(), processes.begin(), processes.end());
+}
+
+void Dying::reap_dead() { reap(WNOHANG); }
+
+void Dying::await() {
+  while (!processes_.empty()) reap(0);
+}
+
+void Dying::reap(int options) {
+  const auto is_left = [options](pid_t pid) {
+    const pid_t ended = ::waitpid(pid, nullptr, options);
+    return ended == 0 || (ended < 0 && errno == EINTR);
+  };
+  processes_.erase(processes_.begin(), std::ranges::find_if(processes_, is_left));
+}
+
 Child::Child(pid_t pid) : pid_(pid) {
   if (pid < 0) throw_errno("cannot start a process");
 }
@@ -173,29 +192,26 @@ void Child::resume() {
   stopped_.clear();
 }
 
-// The root only stops, so that orphans stay in its tree.
-void Child::begin_to_kill_descendants() const {
+// The root only stops at first, so that orphans stay in its tree. A process that has been sent SIGKILL starts
+// no other, so the walks end.
+void Child::doom(Dying& dying) {
+  if (!started()) return;
   signal(SIGSTOP);
-  signal_all(descendants_of(pid_), SIGKILL);
-}
-
-void Child::doom() {
-  if (!started() || !doomed_.empty()) return;
-  while (!descendants_ended(pid_)) {
-    begin_to_kill_descendants();
-    std::this_thread::sleep_for(kRetryGap);
+  std::vector<pid_t> doomed{pid_};
+  for (std::size_t known = 0; std::exchange(known, doomed.size()) < doomed.size();) {
+    for (const pid_t pid : descendants_of(pid_)) {
+      if (std::ranges::count(doomed, pid) == 0) ::kill(doomed.emplace_back(pid), SIGKILL);
+    }
   }
-  doomed_ = process_tree(pid_);
   signal(SIGKILL);
+  dying.add(doomed);
+  *this = {};
 }
 
 void Child::kill() {
-  doom();
-  for (const pid_t pid : doomed_) {
-    while (::waitpid(pid, nullptr, 0) < 0 && errno == EINTR) {
-    }
-  }
-  *this = {};
+  Dying dying;
+  doom(dying);
+  dying.await();
 }
 
 std::optional<int> Child::reap() {

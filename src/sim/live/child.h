@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "common/base/time.h"
 
 namespace cotime::sim {
 
@@ -25,6 +25,27 @@ struct Launch {
   void add(const std::string& flag, const std::string& value) {
     command.insert(command.end(), {flag, value});
   }
+};
+
+// Processes that have been sent SIGKILL. They run no more, but they need a core and the kernel's locks to
+// die, which may take a crowd most of a second.
+class Dying {
+ public:
+  // Each must come after its parent, since only that one's death makes it this process's child.
+  void add(const std::vector<pid_t>& processes);
+
+  // It does not wait. Call it soon, since the id of one that its own parent has reaped may be used again.
+  void reap_dead();
+
+  // Returns once they are gone, and so have released their locks.
+  void await();
+
+  [[nodiscard]] bool empty() const { return processes_.empty(); }
+
+ private:
+  void reap(int options);
+
+  std::vector<pid_t> processes_;
 };
 
 class Child {
@@ -44,12 +65,11 @@ class Child {
 
   void signal(int signal) const;
 
-  // Lets many begin to stop or die at once, ahead of stop() or kill().
+  // Lets many begin to stop at once, ahead of stop().
   void begin_to_stop() const;
-  void begin_to_kill_descendants() const;
 
-  // All of kill() but the wait for its own death, so that many can die at once. kill() must follow.
-  void doom();
+  // SIGKILL for it and its descendants, with no wait. It then counts as not started.
+  void doom(Dying& dying);
 
   // Returns once none of the threads of this process or its descendants can run.
   void stop();
@@ -57,7 +77,7 @@ class Child {
   // SIGCONT for it and its descendants, whoever stopped them.
   void resume();
 
-  // SIGKILL for it and its descendants. Returns once they are gone, and so have released their locks.
+  // As doom(), but it returns once they are gone.
   void kill();
 
   // Its wait status if it has ended, once. It then counts as not started.
@@ -70,7 +90,6 @@ class Child {
  private:
   pid_t pid_ = 0;
   std::vector<pid_t> stopped_;  // Kept from stop(), so that many guests can resume within a millisecond.
-  std::vector<pid_t> doomed_;   // It and its dead descendants, which this process has yet to reap.
 };
 
 // Turns the calling process into that program.

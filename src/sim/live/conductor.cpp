@@ -137,6 +137,11 @@ void Conductor::for_each_guest(const Event& event, const std::function<void(std:
   }
 }
 
+// A step takes up to half a millisecond, so one thread would be late for the last of a crowd.
+void Conductor::with_all_guests(const std::function<void(GuestMachine&)>& step) {
+  share_out(cast_.guests.size(), [&](std::size_t guest) { step(cast_.guests[guest].machine); });
+}
+
 void Conductor::hold(const Event& event, int change) {
   const auto* const kill = event.as<Kill>();
   const auto* const hang = event.as<Hang>();
@@ -150,6 +155,8 @@ void Conductor::hold(const Event& event, int change) {
   HostMachine::Holds& host = cast_.host.holds;
   host.killed += by(power || hits(kill, Process::kHost));
   host.hung += by(hits(hang, Process::kHost));
+  host.standby_killed += by(power || hits(kill, Process::kStandby));
+  host.standby_hung += by(hits(hang, Process::kStandby));
   host.rivalled += by(is_one_of<SecondHost>(event));
   for_each_guest(event, [&](std::size_t number) {
     GuestMachine::Holds& guest = cast_.guests[number].machine.holds;
@@ -162,25 +169,26 @@ void Conductor::hold(const Event& event, int change) {
 }
 
 // A process must get a core before it can stop or die, so all are signalled before any is waited for.
-// The result is the time of the last signal.
+// A whole guest's death is not waited for until its next boot. The result is the time of the last signal.
 Nanos Conductor::strike_machines() {
-  for (auto& guest : cast_.guests) guest.machine.begin_to_strike_agent();
-  cast_.host.strike();
-  for (auto& guest : cast_.guests) guest.machine.begin_to_strike_applications();
+  cast_.host.begin_to_strike();
+  with_all_guests(&GuestMachine::begin_to_strike_agent);
+  with_all_guests(&GuestMachine::begin_to_strike_applications);
   const Nanos struck = setting_.board.now();
+  cast_.host.strike();
   for (auto& guest : cast_.guests) guest.machine.strike_agent();
-  for (auto& guest : cast_.guests) guest.machine.doom_applications();
   for (auto& guest : cast_.guests) guest.machine.strike_applications();
   return struck;
 }
 
 void Conductor::restore_machines() {
   cast_.host.restore();
+  // Agents that have begun to boot would make this wait for the lock on the regions' folder.
+  with_all_guests(&GuestMachine::power_on);
+  with_all_guests(&GuestMachine::restore_applications);
   std::vector<GuestMachine*> waiting;
-  for (auto& guest : cast_.guests) {
-    guest.machine.restore_applications();
-    waiting.push_back(&guest.machine);
-  }
+  waiting.reserve(cast_.guests.size());
+  for (auto& guest : cast_.guests) waiting.push_back(&guest.machine);
   const Nanos give_up = setting_.board.now() + kWaitForFirstRead;
   for (;;) {
     const bool patient = setting_.board.now() < give_up;
@@ -198,6 +206,7 @@ void Conductor::restore_machines() {
 void Conductor::after_strike(std::size_t index) {
   const Event& event = setting_.scenario.events[index];
   const Workspace& workspace = setting_.workspace;
+  if (is_one_of<Disk, FileLoss, PowerLoss>(event)) with_all_guests(&GuestMachine::await_deaths);
   if (const auto* const fault = event.as<Disk>(); fault != nullptr && fault->damages()) damage(index, *fault);
   if (const auto* const loss = event.as<FileLoss>()) lose_files(event, *loss);
   if (is_one_of<Save>(event)) {
@@ -214,8 +223,11 @@ void Conductor::after_strike(std::size_t index) {
 }
 
 void Conductor::before_restore(const Event& event) {
-  if (const auto* const pause = event.as<Pause>())
-    for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.end_pause(*pause); });
+  if (const auto* const pause = event.as<Pause>()) {
+    share_out(cast_.guests.size(), [&](std::size_t guest) {
+      if (event.guests[guest]) cast_.guests[guest].machine.end_pause(*pause);
+    });
+  }
   if (const auto* const kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions) {
     cast_.host.remove_regions();
     for (auto& guest : cast_.guests) guest.machine.vouch();

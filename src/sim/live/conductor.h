@@ -48,6 +48,7 @@ class Conductor {
   void lose_files(const Event& event, const FileLoss& loss);
   void damage(std::size_t index, const Disk& fault);
   void for_each_guest(const Event& event, const std::function<void(std::size_t)>& visit) const;
+  void with_all_guests(const std::function<void(GuestMachine&)>& step);
 
   const Setting& setting_;
   Cast& cast_;

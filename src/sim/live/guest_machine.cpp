@@ -7,15 +7,15 @@
 #include <csignal>
 #include <utility>
 
-#include "base/errors.h"
-#include "regions/allow_list.h"
-#include "regions/regions.h"
-#include "regions/repair.h"
-#include "regions/replacement.h"
+#include "common/base/errors.h"
+#include "protocol/regions/allow_list.h"
+#include "protocol/regions/regions.h"
+#include "protocol/regions/repair.h"
+#include "protocol/regions/replacement.h"
+#include "protocol/transport/marking.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/applications.h"
 #include "sim/live/mapped_file.h"
-#include "transport/marking.h"
 
 namespace cotime::sim {
 namespace {
@@ -26,7 +26,8 @@ enum Role : std::uint8_t { kAgent, kApplications };
 
 bool is_ever_killed(const Scenario& scenario, std::size_t guest) {
   return std::ranges::any_of(scenario.events, [&](const Event& event) {
-    const bool kills = event.as<Kill>() != nullptr && !event.stops(Process::kHost);
+    const bool kills =
+        event.as<Kill>() != nullptr && (event.stops(Process::kAgent) || event.stops(Process::kGuest));
     return event.guests[guest] && (kills || event.as<Rogue>() != nullptr || event.as<PowerLoss>() != nullptr);
   });
 }
@@ -39,6 +40,7 @@ Launch agent_launch(const Setting& setting, std::size_t guest) {
                 .log = setting.logs() / fmt::format("guest-{}.log", guest),
                 .may_raise_priority = false,
                 .may_shorten_slice = setting.scenario.short_slice == ShortSlice::kAll};
+  if (setting.scenario.on_tai) launch.environment.push_back("LD_PRELOAD=" + setting.programs.tai.string());
   launch.add("--regions", setting.workspace.regions());
   launch.add("--name", std::to_string(guest));
   launch.add("--identity", fmt::format("simulated-guest-{}", guest));
@@ -66,6 +68,12 @@ Launch agent_launch(const Setting& setting, std::size_t guest) {
   return launch;
 }
 
+// An own oscillator is told nothing.
+void state_rate(const platform::Mapping& region, records::Launch launch, const VirtualCounter& counter) {
+  if (launch.shared_oscillator == 1) launch.rate = counter.rate();
+  region.as<GuestRegion>().launch.write(launch);
+}
+
 }  // namespace
 
 GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
@@ -80,9 +88,9 @@ GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
   make_reader_logs(setting, number);
   // Booting guests would queue for the logs' folder and its disk, which VMs do not share.
   static_cast<void>(platform::Descriptor::open(agent_launch(setting, number).log, O_CREAT, 0666));
-  // The simulator grows as it records, until it is too slow to fork for each reboot of a crowd.
+  // The simulator's one thread is too slow to fork for each guest of a crowd, and it grows as it records.
   const bool grouped = setting.scenario.has_scheduling_groups();
-  if (!grouped && !is_ever_killed(setting.scenario, number)) return;
+  if (!grouped && !setting.scenario.has_a_crowd() && !is_ever_killed(setting.scenario, number)) return;
   group_.emplace(grouped ? setting.placement.guest_cores(number) : std::vector<int>{}, board_.understudies,
                  SchedulingGroup::Roles{[&] { become(agent_launch(setting, number)); },
                                         [&] { run_applications(setting, number); }});
@@ -108,44 +116,39 @@ void GuestMachine::withhold_cpu(Process process, int change) {
 
 void GuestMachine::begin_to_strike_agent() {
   if (holds.off > 0 || holds.agent_killed > 0) {
-    agent_.begin_to_kill();
+    agent_.doom(dying_);
   } else if (holds.paused > 0 || holds.agent_hung > 0) {
     agent_.begin_to_stop();
   }
 }
 
-void GuestMachine::begin_to_strike_applications() const {
+void GuestMachine::begin_to_strike_applications() {
   if (holds.off > 0) {
-    applications_.begin_to_kill_descendants();
+    kill_applications();
   } else if (holds.paused > 0 && !paused_) {
     applications_.begin_to_stop();
   }
 }
 
-void GuestMachine::doom_applications() {
-  if (holds.off > 0) applications_.doom();
-}
-
 // The agent goes first: in the middle of a stall it has stopped the applications, and would resume them.
 void GuestMachine::strike_agent() {
-  const bool was_running = agent_.running();
-  if (holds.off > 0 || holds.agent_killed > 0) agent_.kill();
+  if (holds.off > 0) return;
+  const bool was_running = agent_.running() || !dying_.empty();
+  dying_.await();
   if (holds.paused > 0 || holds.agent_hung > 0) agent_.set_stopped(true);
-  if (holds.off == 0 && holds.paused == 0 && was_running && !agent_.running()) applications_.resume();
+  if (holds.paused == 0 && was_running && !agent_.running()) applications_.resume();
 }
 
 void GuestMachine::strike_applications() {
-  if (holds.off > 0) {
-    kill_applications();
-  } else if (holds.paused > 0) {
-    if (!std::exchange(paused_, true)) applications_.stop();
-    if (holds.frozen > 0 && !frozen_at_) frozen_at_ = counter_.now();
-  }
+  if (holds.off > 0 || holds.paused == 0) return;
+  if (!std::exchange(paused_, true)) applications_.stop();
+  if (holds.frozen > 0 && !frozen_at_) frozen_at_ = counter_.now();
 }
 
 void GuestMachine::power_off() {
-  agent_.kill();
+  agent_.doom(dying_);
   kill_applications();
+  dying_.await();
 }
 
 void GuestMachine::end_pause(const Pause& pause) {
@@ -172,7 +175,7 @@ bool GuestMachine::awaits_first_read() const {
 
 void GuestMachine::restore_agent() {
   if (holds.off > 0 || holds.paused > 0) return;
-  if (!on_) boot();
+  if (std::exchange(booting_, false)) boot();
   if (holds.agent_killed == 0) agent_.launch();
   agent_.set_stopped(holds.agent_hung > 0);
 }
@@ -201,17 +204,24 @@ void GuestMachine::follow_region() {
   } catch (const std::runtime_error&) {  // It has not been made again yet.
     return;
   }
-  regions_.back().as<GuestRegion>().launch.write(setting_.scenario.guests[number_].launch());
+  state_rate(regions_.back(), setting_.scenario.guests[number_].launch(), counter_);
   let_all_read(region_path());
 }
 
 // As `cotime mark` does, it marks and voids the earlier regions too, since readers may still watch them.
 void GuestMachine::mark() {
+  if (const auto launch = regions_.empty() ? std::nullopt : regions_.back().as<GuestRegion>().launch.read())
+    state_rate(regions_.back(), *launch, counter_);
   if (setting_.scenario.has_vmclock()) counter_.bump_marker();
   if (!setting_.scenario.marks_region() || !on_) return;
   vouch();
   for (const platform::Mapping& region : regions_) {
-    transport::raise_marker(region.as<GuestRegion>().host_status);
+    records::HostStatus& status = region.as<GuestRegion>().host_status;
+    // This process has the machine's own CLOCK_TAI, and the simulated one is the truth.
+    transport::raise_marker(status, [&] {
+      return status.reference == CLOCK_TAI ? records::Dated{status.timescale, true_now()}
+                                           : records::ServedReference(status).now();
+    });
     if (&region != &regions_.back()) regions::void_region(region.as<GuestRegion>());
   }
 }
@@ -228,16 +238,21 @@ void GuestMachine::lose(const FileLoss& loss) {
   lose_file(region_path(), loss.fault);
 }
 
-void GuestMachine::boot() {
+void GuestMachine::power_on() {
+  if (holds.off > 0 || holds.paused > 0 || on_) return;
+  dying_.await();
   const auto memory = Workspace::memory(setting_.workspace.guest(number_));
   std::filesystem::remove_all(memory);
   std::filesystem::create_directories(memory);
   counter_.set(counter_at_boot(setting_.scenario, number_, boots_++));
   counter_.count_boot();
   board_.maxima.clear();
-  if (!first_boot_) first_boot_ = setting_.board.now();
-  on_ = true;
+  on_ = booting_ = true;
   vouch();
+}
+
+void GuestMachine::boot() {
+  if (!first_boot_) first_boot_ = setting_.board.now();
   applications_ = group_ ? group_->start(kApplications, is_ever_killed(setting_.scenario, number_))
                          : Child::fork("cotime-apps", [&] { run_applications(setting_, number_); });
   board_.applications = applications_.pid();
@@ -245,7 +260,7 @@ void GuestMachine::boot() {
 
 void GuestMachine::kill_applications() {
   board_.applications = 0;
-  applications_.kill();
+  applications_.doom(dying_);
   board_.last_status = clock::Status::kUnsynced;
   on_ = paused_ = false;
   frozen_at_.reset();
@@ -253,6 +268,7 @@ void GuestMachine::kill_applications() {
 }
 
 void GuestMachine::look_for_failures(Nanos now, std::vector<std::string>& failures) {
+  dying_.reap_dead();
   follow_region();
   if (auto crash = agent_.crash(now)) {
     failures.push_back(std::move(*crash));

@@ -29,14 +29,17 @@ class GuestMachine {
 
   // Doing each step for every guest before the next makes many guests stop, or resume, together.
   void begin_to_strike_agent();
-  void begin_to_strike_applications() const;
+  void begin_to_strike_applications();
   void strike_agent();
-  void doom_applications();
   void strike_applications();
   void end_pause(const Pause& pause);
+  void power_on();  // Makes the files for a boot, if it is to boot. It starts nothing.
   void restore_applications();
   [[nodiscard]] bool awaits_first_read() const;  // It has resumed, and its agent should not run yet.
   void restore_agent();
+
+  // What has been killed with the whole guest may still be in a system call until this returns.
+  void await_deaths() { dying_.await(); }
 
   // Tells its region, which it makes if need be, what the host vouches for. Does nothing while it is off.
   void vouch();
@@ -44,7 +47,7 @@ class GuestMachine {
   // Its page, or its own region.
   void lose(const FileLoss& loss);
 
-  // Unless it is held off, the next restore_agent() boots it again.
+  // Unless it is held off, the next power_on() and restore_agent() boot it again.
   void power_off();
 
   // See Throttles. Each +1 is undone by a -1. The built-in readers read on.
@@ -84,11 +87,13 @@ class GuestMachine {
   std::optional<SchedulingGroup> group_;
   Supervised agent_;
   Child applications_;
+  Dying dying_;
   // As a hypervisor does, it keeps each region of this boot mapped. The last is the one in use.
   std::vector<platform::Mapping> regions_;
   int agent_withheld_ = 0;
   int applications_withheld_ = 0;
   bool on_ = false;
+  bool booting_ = false;  // Between power_on() and restore_agent().
   bool paused_ = false;
   std::optional<RawTime> frozen_at_;
   std::size_t boots_ = 0;

@@ -8,9 +8,9 @@
 #include <thread>
 #include <utility>
 
-#include "regions/ownership.h"
-#include "regions/regions.h"
-#include "regions/replacement.h"
+#include "protocol/regions/ownership.h"
+#include "protocol/regions/regions.h"
+#include "protocol/regions/replacement.h"
 #include "sim/live/loads.h"
 
 namespace cotime::sim {
@@ -30,7 +30,12 @@ std::optional<VirtualCounter> counter_if_steered(const Setting& setting) {
 HostMachine::HostMachine(const Setting& setting)
     : setting_(setting),
       counter_(counter_if_steered(setting)),
-      daemon_("the daemon", launch_of("host").log, [this] { return Child::launch(launch_of("host")); }) {
+      daemon_("the daemon", launch_of("host").log, [this] { return Child::launch(launch_of("host")); }),
+      standby_("the standby", launch_of("standby").log, [this] {
+        Launch launch = launch_of("standby");
+        launch.command.emplace_back("--standby");
+        return Child::launch(launch);
+      }) {
   std::filesystem::create_directories(setting.workspace.regions());
   std::filesystem::create_directories(Workspace::disk(setting.workspace.host()));
   loads_ = start_host_loads(setting);
@@ -52,6 +57,10 @@ Launch HostMachine::launch_of(const std::string& name) const {
   launch.add("--fault-argument", machine);
   if (const auto limit = setting_.scenario.steering_limit_ppm)
     launch.add("--steering-limit-ppm", fmt::to_string(*limit));
+  if (setting_.scenario.on_tai) {
+    launch.add("--reference", "tai");
+    launch.environment.push_back("LD_PRELOAD=" + setting_.programs.tai.string());
+  }
   if (setting_.scenario.has_scheduling_groups()) launch.group_cores = setting_.placement.shared_cores();
   if (counter_) launch.add("--counter", Workspace::counter(machine));
   if (const auto core = setting_.placement.daemon_core()) launch.add("--cpu", std::to_string(*core));
@@ -64,12 +73,19 @@ void HostMachine::begin(std::uint64_t ticks) {
   if (counter_) counter_->begin(ticks);
 }
 
+void HostMachine::begin_to_strike() const {
+  if (holds.killed > 0 || holds.hung > 0) daemon_.begin_to_stop();
+  if (holds.standby_killed > 0 || holds.standby_hung > 0) standby_.begin_to_stop();
+}
+
 void HostMachine::strike() {
   if (holds.killed > 0 && daemon_.launched()) {
     daemon_.kill();
     rival_.kill();
   }
   if (holds.hung > 0) daemon_.set_stopped(true);
+  if (holds.standby_killed > 0) standby_.kill();
+  if (holds.standby_hung > 0) standby_.set_stopped(true);
   if (holds.rivalled > 0 && !std::exchange(rival_launched_, true) && !rival_.started()) {
     // With the first daemon dead, the second may rightly take over. It never races a first that is starting.
     const auto lock = regions::daemon_lock_path(setting_.workspace.regions());
@@ -86,6 +102,8 @@ void HostMachine::restore() {
   }
   if (holds.rivalled == 0 && std::exchange(rival_launched_, false) && !rival_must_end_by_) rival_.kill();
   daemon_.set_stopped(holds.hung > 0);
+  if (setting_.scenario.standby && holds.standby_killed == 0) standby_.launch();
+  standby_.set_stopped(holds.standby_hung > 0);
 }
 
 void HostMachine::remove_regions() const {
@@ -96,7 +114,9 @@ void HostMachine::remove_regions() const {
 }
 
 void HostMachine::look_for_failures(Nanos now, std::vector<std::string>& failures) {
-  if (auto crash = daemon_.crash(now)) failures.push_back(std::move(*crash));
+  for (Supervised* const process : {&daemon_, &standby_}) {
+    if (auto crash = process->crash(now)) failures.push_back(std::move(*crash));
+  }
   if (!rival_.started() || !rival_must_end_by_) return;
   if (const auto status = rival_.reap()) {
     if (WIFEXITED(*status) && WEXITSTATUS(*status) != 0) return;
@@ -117,13 +137,21 @@ void HostMachine::await_refusal(std::vector<std::string>& failures) {
 void HostMachine::withhold_cpu(int change) {
   withheld_ += change;
   daemon_.withhold_cpu(withheld_ > 0);
+  standby_.withhold_cpu(withheld_ > 0);
 }
 
-Usage HostMachine::shut_down() {
+void HostMachine::note_half_time() {
+  daemon_.note_half_time();
+  standby_.note_half_time();
+}
+
+void HostMachine::shut_down(Evidence& evidence) {
   for (Child& load : loads_) load.signal(SIGKILL);
   rival_.kill();
+  standby_.kill();
   daemon_.kill();
-  return daemon_.usage();
+  evidence.daemon = daemon_.usage();
+  if (setting_.scenario.standby) evidence.standby = standby_.usage();
 }
 
 }  // namespace cotime::sim

@@ -1,4 +1,4 @@
-// The simulated host: its daemon, its regions, a rival daemon, and loads outside any guest.
+// The simulated host: its daemon and standby, its regions, a rival daemon, and loads outside any guest.
 #pragma once
 
 #include <optional>
@@ -18,6 +18,8 @@ class HostMachine {
     int killed = 0;
     int hung = 0;
     int rivalled = 0;
+    int standby_killed = 0;
+    int standby_hung = 0;
   };
 
   explicit HostMachine(const Setting& setting);
@@ -25,6 +27,7 @@ class HostMachine {
   void begin(std::uint64_t ticks);
 
   // As for a guest: strike() does what `holds` newly asks for, and restore() undoes what it no longer does.
+  void begin_to_strike() const;  // Takes the daemon out of service at once, since its death may be slow.
   void strike();
   void restore();
 
@@ -36,12 +39,12 @@ class HostMachine {
 
   void look_for_failures(Nanos now, std::vector<std::string>& failures);
 
-  // See Throttles. Each +1 is undone by a -1.
+  // See Throttles. Each +1 is undone by a -1. It strikes both processes, which share a host's cores.
   void withhold_cpu(int change);
-  [[nodiscard]] Nanos cpu_time() const { return daemon_.cpu_time(); }
-  void note_half_time() { daemon_.note_half_time(); }
+  [[nodiscard]] Nanos cpu_time() const { return daemon_.cpu_time() + standby_.cpu_time(); }
+  void note_half_time();
 
-  [[nodiscard]] Usage shut_down();
+  void shut_down(Evidence& evidence);
 
   Holds holds;
 
@@ -51,6 +54,7 @@ class HostMachine {
   const Setting& setting_;
   std::optional<VirtualCounter> counter_;  // Only if the reference is steered.
   Supervised daemon_;
+  Supervised standby_;  // Never launched unless the scenario has one.
   int withheld_ = 0;
   std::vector<Child> loads_;
   Child rival_;

@@ -13,8 +13,8 @@
 #include <string>
 #include <thread>
 
-#include "base/errors.h"
-#include "platform/mapping.h"
+#include "common/base/errors.h"
+#include "common/platform/mapping.h"
 #include "sim/injector/process_tree.h"
 
 namespace cotime::sim {

@@ -26,7 +26,7 @@ void prepare_logs(const std::filesystem::path& logs) {
   std::filesystem::create_directories(logs);
   for (const auto& entry : std::filesystem::directory_iterator(logs)) {
     const auto name = entry.path().filename().string();
-    if (std::regex_match(name, std::regex("(host|second-host|guest-[0-9]+)\\.log")))
+    if (std::regex_match(name, std::regex("(host|standby|second-host|guest-[0-9]+)\\.log")))
       std::filesystem::remove(entry);
   }
 }

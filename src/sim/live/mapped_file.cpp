@@ -5,7 +5,7 @@
 
 #include <cstdio>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
 
 namespace cotime::sim {
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string_view>
 
-#include "platform/mapping.h"
+#include "common/platform/mapping.h"
 #include "sim/scenario/scenario.h"
 
 namespace cotime::sim {

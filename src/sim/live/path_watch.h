@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "records/guest_report.h"
-#include "records/host_info.h"
+#include "protocol/records/guest_report.h"
+#include "protocol/records/host_info.h"
 #include "sim/injector/traffic.h"
 #include "sim/judge/evidence.h"
 

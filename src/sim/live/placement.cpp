@@ -1,16 +1,19 @@
 #include "sim/live/placement.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <regex>
+#include <thread>
 
-#include "base/errors.h"
-#include "platform/scheduling.h"
+#include "common/base/errors.h"
+#include "common/platform/scheduling.h"
 
 namespace cotime::sim {
 namespace {
@@ -195,6 +198,28 @@ bool take_packaged_weight() {
   const bool taken = ::write(group, kLeastNice.data(), kLeastNice.size()) > 0;
   ::close(group);
   return taken;
+}
+
+void share_out(std::size_t items, const std::function<void(std::size_t)>& work) {
+  constexpr std::size_t kLeastShare = 32;  // Fewer take a few milliseconds, which is not worth a thread.
+  const std::size_t shares =
+      std::clamp(items / kLeastShare, std::size_t{1}, platform::inherited_cores().size());
+  const auto do_share = [&](std::size_t share) {
+    for (std::size_t item = share; item < items; item += shares) work(item);
+  };
+  const int policy = ::sched_getscheduler(0);
+  sched_param priority{};
+  ::sched_getparam(0, &priority);
+  std::vector<std::future<void>> results;
+  std::vector<std::jthread> helpers;
+  for (std::size_t share = 1; share < shares; ++share) {
+    std::packaged_task<void(std::size_t)> task(do_share);
+    results.push_back(task.get_future());
+    // A new thread has normal priority, and would wait for a core before it could raise its own.
+    ::pthread_setschedparam(helpers.emplace_back(std::move(task), share).native_handle(), policy, &priority);
+  }
+  do_share(0);
+  for (auto& result : results) result.get();
 }
 
 void yield_to_agents() {

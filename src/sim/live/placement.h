@@ -3,10 +3,11 @@
 
 #include <sched.h>
 
+#include <functional>
 #include <optional>
 #include <vector>
 
-#include "platform/mapping.h"
+#include "common/platform/mapping.h"
 #include "sim/judge/evidence.h"
 
 namespace cotime::sim {
@@ -76,5 +77,9 @@ bool take_packaged_weight();
 
 // The calling thread and its later children no longer preempt others when they wake.
 void yield_to_agents();
+
+// Does the work for each item below `items`. Many are shared out among threads that have this one's priority.
+// Those threads end here, so the work must not start a child, which would die with them.
+void share_out(std::size_t items, const std::function<void(std::size_t)>& work);
 
 }  // namespace cotime::sim

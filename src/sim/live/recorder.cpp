@@ -93,7 +93,7 @@ void Recorder::shut_down() {
   const auto add_hits = [&](const auto& hits) {
     std::ranges::transform(evidence_.hits, hits, evidence_.hits.begin(), std::plus{});
   };
-  evidence_.daemon = cast_.host.shut_down();
+  cast_.host.shut_down(evidence_);
   add_hits(setting_.board.daemon_hits);
   add_hits(setting_.board.shared_hits);
   for (std::size_t guest = 0; guest < cast_.guests.size(); ++guest) {

@@ -1,13 +1,13 @@
 #include "sim/live/scheduling_group.h"
 
-#include <sys/prctl.h>
-#include <sys/wait.h>
+#include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <thread>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
 #include "sim/live/janitor.h"
 #include "sim/live/placement.h"
 
@@ -36,19 +36,12 @@ std::size_t await_cue() {
   return static_cast<std::size_t>(info.si_value.sival_int);
 }
 
-void train_understudy(pid_t simulator, std::atomic<pid_t>& ready, const std::function<void()>& role) {
-  const pid_t middle = ::fork();
-  if (middle != 0) {
-    int status = 0;
-    if (middle < 0 || ::waitpid(middle, &status, 0) < 0 || status != 0) ready = -1;
-    return;
-  }
-  const pid_t parent = ::getpid();
-  if (const pid_t understudy = ::fork(); understudy != 0)
-    ::_exit(understudy < 0 ? kExitCannotRun : kExitFine);
-  while (::getppid() == parent) std::this_thread::sleep_for(kLookGap);
+// The new process's id, or -1. It is a child of the simulator, as the caller is. The C library still takes
+// its first thread for the caller, so that thread must not be named by pthread_self().
+pid_t train_understudy(pid_t simulator, const std::function<void()>& role) {
+  const auto understudy = static_cast<pid_t>(::syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0L, 0L, 0L, 0L));
+  if (understudy != 0) return understudy;
   become_child_of(simulator);
-  ready = ::getpid();
   await_cue();
   const sigset_t set = only_cue();
   ::sigprocmask(SIG_UNBLOCK, &set, nullptr);
@@ -62,13 +55,12 @@ SchedulingGroup::SchedulingGroup(const std::vector<int>& cores, Understudies& un
     : understudies_(understudies) {
   const pid_t simulator = ::getpid();
   leader_ = Child::fork("cotime-group", [&] {
-    ::prctl(PR_SET_CHILD_SUBREAPER, 0);
     if (!cores.empty()) become_group(cores);
     const sigset_t set = only_cue();
     ::sigprocmask(SIG_BLOCK, &set, nullptr);
     for (std::size_t made = 0;; ++made) {
       const std::size_t role = made < kRoles ? made : await_cue();
-      train_understudy(simulator, understudies.at(role), roles.at(role));
+      understudies.at(role) = train_understudy(simulator, roles.at(role));
     }
   });
 }

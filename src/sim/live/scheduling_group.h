@@ -2,7 +2,7 @@
 //
 // The kernel gives each session a group of equal weight. A process can only be born into a session, and one
 // that is born on a busy core is slow to start. So the session's leader keeps an understudy ready for each
-// role. It is forked twice, which makes it the simulator's own child, and it waits for its cue.
+// role. It is the simulator's own child, and it waits for its cue.
 #pragma once
 
 #include <array>
@@ -20,8 +20,8 @@ class SchedulingGroup {
   using Roles = std::array<std::function<void()>, kRoles>;
   using Understudies = std::array<std::atomic<pid_t>, kRoles>;  // Zero until one is ready.
 
-  // The caller must be a subreaper, and `understudies` in shared memory. The roles see the rest of its
-  // memory as it is now. With no `cores`, they stay in the caller's group.
+  // `understudies` must be in shared memory. The roles see the rest of the caller's memory as it is now.
+  // With no `cores`, they stay in the caller's group.
   SchedulingGroup(const std::vector<int>& cores, Understudies& understudies, const Roles& roles);
 
   void await_readiness() const;

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <thread>
 
-#include "platform/lost_pages.h"
-#include "ptp/exchange.h"
-#include "regions/regions.h"
+#include "common/platform/lost_pages.h"
+#include "protocol/ptp/exchange.h"
+#include "protocol/regions/regions.h"
 #include "sim/injector/traffic.h"
 #include "sim/live/scheduling_group.h"
 #include "sim/scenario/fault_draws.h"

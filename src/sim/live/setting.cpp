@@ -14,7 +14,8 @@ Programs Programs::beside_this_one() {
   return {.daemon = existing("../../bin/cotime-host"),
           .agent = existing("../../bin/cotime-guest"),
           .tool = existing("../../bin/cotime"),
-          .injector = existing("cotime-injector.so")};
+          .injector = existing("cotime-injector.so"),
+          .tai = existing("cotime-tai.so")};
 }
 
 }  // namespace cotime::sim

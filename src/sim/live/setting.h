@@ -27,6 +27,7 @@ struct Programs {
   std::filesystem::path agent;
   std::filesystem::path tool;
   std::filesystem::path injector;
+  std::filesystem::path tai;
 };
 
 struct Setting {

@@ -15,17 +15,19 @@ void Supervised::launch() {
   ++launches_;
 }
 
-void Supervised::begin_to_kill() {
+void Supervised::doom(Dying& dying) {
+  launched_ = stopped_ = false;
   if (!child_.started()) return;
   usage_.peak_memory_bytes = std::max(usage_.peak_memory_bytes, child_.peak_memory_bytes());
+  usage_.cpu += child_.cpu_time();
   child_.signal(SIGKILL);
+  dying.add({std::exchange(child_, {}).pid()});
 }
 
 void Supervised::kill() {
-  usage_.cpu += child_.cpu_time();
-  begin_to_kill();
-  child_.kill();
-  launched_ = stopped_ = false;
+  Dying dying;
+  doom(dying);
+  dying.await();
 }
 
 void Supervised::begin_to_stop() const {

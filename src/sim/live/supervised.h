@@ -23,8 +23,10 @@ class Supervised {
   void kill();
   void set_stopped(bool stopped);
 
-  // Lets many begin to stop or die at once, ahead of set_stopped() or kill(). These have no children.
-  void begin_to_kill();
+  // As kill(), but it does not wait. The next launch() must, with `dying`.
+  void doom(Dying& dying);
+
+  // Lets many begin to stop at once, ahead of set_stopped(). These have no children.
   void begin_to_stop() const;
 
   // Acts out a scheduler that does not run it. It does not wait, and yields to set_stopped().

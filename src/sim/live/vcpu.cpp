@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "base/errors.h"
-#include "platform/scheduling.h"
-#include "transport/thread_timer.h"
+#include "common/base/errors.h"
+#include "common/platform/scheduling.h"
+#include "protocol/transport/thread_timer.h"
 
 namespace cotime::sim {
 

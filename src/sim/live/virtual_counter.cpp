@@ -5,7 +5,9 @@
 #include <string>
 #include <thread>
 
-#include "records/host_status.h"
+#include "common/platform/machine.h"
+#include "protocol/records/host_status.h"
+#include "protocol/transport/identity.h"
 #include "sim/injector/workspace.h"
 #include "sim/live/mapped_file.h"
 
@@ -83,12 +85,24 @@ VirtualCounter::VirtualCounter(const std::filesystem::path& machine, const Oscil
   keep_from_children(vmclock_);
 }
 
+std::span<platform::CounterSegment> VirtualCounter::segments_from(std::uint64_t elapsed) const {
+  platform::CounterHeader& file = header();
+  return std::span(reinterpret_cast<platform::CounterSegment*>(&file + 1), file.segment_count)
+      .subspan(std::min(elapsed >> file.segment_shift, file.segment_count - 1));
+}
+
+records::StatedRate VirtualCounter::rate() const {
+  const std::uint64_t scale = segments_from(platform::ordered_ticks() - header().origin_ticks).front().scale;
+  return {.ratio = scale >> (platform::kTickShift - records::StatedRate::kShift),
+          .rounding = 1,
+          .host_boot = transport::identity_of(platform::boot_id())};
+}
+
 void VirtualCounter::step_frequency(double ppm) {
   platform::CounterHeader& file = header();
   const std::uint64_t elapsed = platform::ordered_ticks() - file.origin_ticks;
-  const std::uint64_t index = std::min(elapsed >> file.segment_shift, file.segment_count - 1);
-  const auto rest =
-      std::span(reinterpret_cast<platform::CounterSegment*>(&file + 1), file.segment_count).subspan(index);
+  const auto rest = segments_from(elapsed);
+  const std::uint64_t index = file.segment_count - rest.size();
   const auto into_segment = [&] {
     return Nanos{platform::ticks_to_ns(elapsed - (index << file.segment_shift), rest.front().scale)};
   };

@@ -3,9 +3,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
 
-#include "platform/counter.h"
-#include "platform/mapping.h"
+#include "common/platform/counter.h"
+#include "common/platform/mapping.h"
+#include "protocol/records/launch.h"
 #include "sim/injector/board.h"
 #include "sim/oscillator/oscillator.h"
 
@@ -25,6 +27,9 @@ class VirtualCounter {
 
   [[nodiscard]] RawTime now() const { return platform::Counter{header()}.now(); }
 
+  // What a hypervisor would state now. A counter file's ticks are its nominal nanoseconds.
+  [[nodiscard]] records::StatedRate rate() const;
+
   // Each requires that no thread of the machine can run.
   void set(RawTime value) { add(value - now()); }
   void add(Nanos jump) { header().offset_ns += jump.count(); }
@@ -34,6 +39,8 @@ class VirtualCounter {
 
  private:
   [[nodiscard]] platform::CounterHeader& header() const { return counter_.as<platform::CounterHeader>(); }
+  // The segment that holds this many ticks after the origin, and those after it.
+  [[nodiscard]] std::span<platform::CounterSegment> segments_from(std::uint64_t elapsed) const;
 
   std::uint64_t tick_scale_;
   platform::Mapping counter_;

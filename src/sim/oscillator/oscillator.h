@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "platform/counter.h"
+#include "common/platform/counter.h"
+#include "servo/sync/synchronizer.h"
 #include "sim/scenario/scenario.h"
-#include "sync/synchronizer.h"
 
 namespace cotime::sim {
 

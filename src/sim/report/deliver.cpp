@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <fstream>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
 #include "page_text.h"
 #include "sim/report/report.h"
 

@@ -36,6 +36,8 @@ Json json_of(const TranslationLog& log) {
   return {{"count", log.judged},
           {"synced", log.synced},
           {"unbounded", log.unbounded},
+          {"lapsed", log.lapsed},
+          {"last_lapse", log.lapsed == 0 ? Json() : Json(in_seconds(log.last_lapse))},
           {"added_error_ns", log.worst_added_error.count()},
           {"widest_bound_ns", log.widest_bound.count()}};
 }
@@ -65,6 +67,7 @@ Json json_of(const Dropout& dropout) {
       {"until", in_seconds(dropout.span.until)},
       {"gap_ns", dropout.gap.count()},
       {"margin_ns", dropout.margin.count()},
+      {"entry_was_due", dropout.entry_was_due},
       {"cause", kDropoutCauseNames.at(static_cast<std::size_t>(dropout.cause))},
       {"avoidable",
        dropout.avoidable ? Json(kAvoidableNames.at(static_cast<std::size_t>(*dropout.avoidable))) : Json()}};
@@ -168,10 +171,12 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
   Json guests = Json::array();
   for (const GuestVerdict& guest : verdict.guests) {
     const std::size_t number = guests.size();
+    const std::vector<Burst>& bursts = evidence.guests.at(number).exchanges.bursts;
     guests.push_back(
         {{"guest", number},
          {"readings", guest.readings},
          {"rounds", evidence.guests.at(number).round_starts.size()},
+         {"first_exchange", bursts.empty() ? Json() : Json(in_seconds(bursts.front().at))},
          {"error_ns", json_of(guest.error)},
          {"bound_ns", json_of(guest.bound)},
          {"translations", json_of(evidence.guests.at(number).translations)},
@@ -194,7 +199,7 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
 
 // Each figure comes from whichever guest was worst at it.
 Json worst_of(const Json& guests) {
-  constexpr std::array<std::pair<const char*, const char*>, 24> kFigures{{
+  constexpr std::array<std::pair<const char*, const char*>, 25> kFigures{{
       {"dropouts", "/dropouts"},
       {"avoidable_dropouts", "/avoidable_dropouts"},
       {"outside_synced_ns", "/outside_synced_ns"},
@@ -215,6 +220,7 @@ Json worst_of(const Json& guests) {
       {"lateness_p99_ns", "/lateness_ns/p99"},
       {"scheduler_delay_p50_ns", "/scheduler_delay_ns/p50"},
       {"scheduler_delay_p99_ns", "/scheduler_delay_ns/p99"},
+      {"lapsed_translations", "/translations/lapsed"},
       {"translation_error_ns", "/translations/added_error_ns"},
       {"translation_bound_ns", "/translations/widest_bound_ns"},
       {"agent_cpu_percent", "/agent/cpu_percent"},
@@ -390,6 +396,7 @@ Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict
       {"faults", faults_of(scenario, evidence)},
       {"rates_per_s", evidence.is_virtual ? Json() : rates_of(scenario, verdict)},
       {"daemon", json_of(evidence.daemon, scenario.length + evidence.overrun)},
+      {"standby", json_of(evidence.standby, scenario.length + evidence.overrun)},
       {"agents", json_of(all_agents(evidence), scenario.length + evidence.overrun)},
       {"guests", std::move(guests)}};
 }

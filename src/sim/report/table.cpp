@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMostBreaches = 10;
 constexpr std::size_t kMostFaults = 20;  // More are summed by kind.
 
-constexpr std::array<std::pair<const char*, std::string_view>, 17> kFigureTitles{{
+constexpr std::array<std::pair<const char*, std::string_view>, 18> kFigureTitles{{
     {"dropouts", "dropouts"},
     {"avoidable_dropouts", "  avoidable"},
     {"outside_synced_ns", "time outside SYNCED"},
@@ -29,6 +29,7 @@ constexpr std::array<std::pair<const char*, std::string_view>, 17> kFigureTitles
     {"lateness_p99_ns", "firing lateness, p99"},
     {"scheduler_delay_p50_ns", "  its scheduler delay, median"},
     {"scheduler_delay_p99_ns", "  its scheduler delay, p99"},
+    {"lapsed_translations", "UTC and TAI stamps not SYNCED"},
     {"translation_error_ns", "error that UTC and TAI add"},
     {"translation_bound_ns", "their widest bound"},
 }};
@@ -170,7 +171,7 @@ std::string pace(const Json& report) {
 
 std::string cost(const Json& report) {
   std::string text;
-  for (const char* key : {"daemon", "agents"}) {
+  for (const char* key : {"daemon", "standby", "agents"}) {
     const Json& usage = report[key];
     if (usage.is_null()) continue;
     text += row(key, fmt::format("{:.1f}%", usage["cpu_percent"].get<double>()),

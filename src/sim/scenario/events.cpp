@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cmath>
+#include <span>
 
 #include "sim/scenario/keys.h"
 
@@ -18,8 +19,7 @@ constexpr config::Limits kDelayLimits{0, 1e10};
 // In the order of the enumerations.
 constexpr std::array<std::string_view, 2> kDirections{"to_host", "to_guest"};
 constexpr std::array<std::string_view, 2> kWheres{"queue", "hidden"};
-constexpr std::array<std::string_view, 3> kProcesses{"host", "agent", "guest"};
-constexpr std::array<std::string_view, 4> kGapVictims{"host", "agent", "guest", "vcpu"};
+constexpr std::array<std::string_view, 5> kProcesses{"host", "agent", "guest", "vcpu", "standby"};
 constexpr std::array<std::string_view, 2> kCounters{"running", "frozen"};
 constexpr std::array<std::string_view, 3> kRogueries{"flood", "scribble", "jam"};
 constexpr std::array<std::string_view, 3> kFiles{"page", "region", "ring"};
@@ -28,12 +28,17 @@ constexpr std::array<std::string_view, 2> kSides{"guest", "host"};
 constexpr std::array<std::string_view, 8> kDiskFaults{"slow",      "full",     "error",  "wiped",
                                                       "truncated", "bit_flip", "cloned", "rolled_back"};
 
-template <class Enumeration, std::size_t kCount>
-Enumeration choice(const Table& table, std::string_view key,
-                   const std::array<std::string_view, kCount>& words) {
+template <class Enumeration>
+Enumeration choice(const Table& table, std::string_view key, std::span<const std::string_view> words) {
   const auto chosen = word_key<Enumeration>(table, key, {words.begin(), words.end()});
   if (!chosen) table.refuse(key, fmt::format("is missing; expected one of {}", fmt::join(words, ", ")));
   return *chosen;
+}
+
+Process one_of(const Table& table, std::string_view key, const std::vector<Process>& allowed) {
+  Words words;
+  for (const Process process : allowed) words.push_back(kProcesses.at(static_cast<std::size_t>(process)));
+  return allowed.at(choice<std::size_t>(table, key, words));
 }
 
 template <class Enumeration, std::size_t kCount>
@@ -51,7 +56,9 @@ Action read_stall(const Table& table) {
   table.require("ms");
   return Stall{.share = table.number("share", kShare).value(),
                .ms = range_key(table, "ms", {0, 60'000}).value(),
-               .scope = table.has("scope") ? choice<Process>(table, "scope", kProcesses) : Process::kGuest};
+               .scope = table.has("scope")
+                            ? one_of(table, "scope", {Process::kHost, Process::kAgent, Process::kGuest})
+                            : Process::kGuest};
 }
 
 Action read_delay(const Table& table) {
@@ -94,14 +101,15 @@ Action read_reference(const Table& table) {
 }
 
 Action read_kill(const Table& table) {
-  const auto process = choice<Process>(table, "process", kProcesses);
+  const auto process =
+      one_of(table, "process", {Process::kHost, Process::kStandby, Process::kAgent, Process::kGuest});
   if (process != Process::kHost && table.has("region"))
     table.refuse("region", "goes with process = \"host\"");
   return Kill{process, word_key<bool>(table, "region", {"kept", "recreated"}).value_or(false)};
 }
 
 Action read_hang(const Table& table) {
-  return Hang{choice<Process>(table, "process", std::array{kProcesses[0], kProcesses[1]})};
+  return Hang{one_of(table, "process", {Process::kHost, Process::kStandby, Process::kAgent})};
 }
 
 Action read_rogue(const Table& table) { return Rogue{choice<Rogue::Does>(table, "does", kRogueries)}; }
@@ -143,16 +151,16 @@ Action read_load(const Table& table) {
 
 Action read_quota(const Table& table) {
   table.require("share");
-  const bool of_guest = choice<bool>(table, "process", std::array{kProcesses[0], kProcesses[2]});
-  return Quota{.process = of_guest ? Process::kGuest : Process::kHost,
+  return Quota{.process = one_of(table, "process", {Process::kHost, Process::kGuest}),
                .share = table.number("share", {0.001, 1024}).value(),
                .period = period_key(table, 10).value_or(Quota{}.period)};
 }
 
 Action read_gaps(const Table& table) {
-  return Gaps{.process = choice<Process>(table, "process", kGapVictims),
-              .ms = range_key(table, "ms", {1, 60'000}).value_or(Gaps{}.ms),
-              .share = table.number("share", {0.001, 0.99}).value_or(Gaps{}.share)};
+  return Gaps{
+      .process = one_of(table, "process", {Process::kHost, Process::kAgent, Process::kGuest, Process::kVcpu}),
+      .ms = range_key(table, "ms", {1, 60'000}).value_or(Gaps{}.ms),
+      .share = table.number("share", {0.001, 0.99}).value_or(Gaps{}.share)};
 }
 
 Action read_file_loss(const Table& table) {
@@ -268,7 +276,7 @@ struct Detail {
     return word(load.on_host, kSides) + (load.real_time ? " real_time" : "");
   }
   std::string operator()(const Quota& quota) const { return word(quota.process, kProcesses); }
-  std::string operator()(const Gaps& gaps) const { return word(gaps.process, kGapVictims); }
+  std::string operator()(const Gaps& gaps) const { return word(gaps.process, kProcesses); }
   std::string operator()(const FileLoss& loss) const {
     return word(loss.file, kFiles) + word(loss.fault, kFileFaults);
   }
@@ -300,6 +308,15 @@ Event read_event(const Table& table, const Scenario& scenario) {
   Event event{.action = kind_of(table).read(table), .line = table.line()};
   if (strikes_daemon(event) && table.has("guests"))
     table.refuse("guests", "does not go with process = \"host\"");
+  if (event.stops(Process::kStandby) && !scenario.standby)
+    table.refuse("process", "needs standby = true at the top of the file");
+  if (event.stops(Process::kStandby) && table.has("guests"))
+    table.refuse("guests", "does not go with process = \"standby\"");
+  if (const auto* const clock = event.as<SystemClock>();
+      clock != nullptr && scenario.on_tai &&
+      (clock->rate_ppm != 0 || clock->step != Nanos{0} || clock->tai_offset))
+    table.refuse("kind",
+                 R"(cannot change TAI with reference = "tai"; an event of kind "reference" steers that)");
   if (leaps(event) && (table.has("every") || std::ranges::any_of(scenario.events, leaps)))
     table.refuse("leap", "may come only once in a scenario");
   event.guests = guests_key(table, scenario.guests.size());

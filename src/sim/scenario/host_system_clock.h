@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "platform/system_clock.h"
-#include "records/translation.h"
+#include "common/platform/system_clock.h"
+#include "protocol/records/translation.h"
 #include "sim/scenario/scenario.h"
 
 namespace cotime::sim {

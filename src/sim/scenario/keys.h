@@ -1,7 +1,7 @@
 // The types of value that a scenario file has, on top of config::Table. Private to this folder.
 #pragma once
 
-#include "config/toml_file.h"
+#include "common/config/toml_file.h"
 #include "sim/scenario/scenario.h"
 
 namespace cotime::sim {

@@ -19,7 +19,8 @@ class Drawer {
 
   // Each schedule is drawn by itself, so they overlap freely.
   std::string events() {
-    return lines({schedule(&Drawer::draw, 1), schedule(&Drawer::gaps, 8), schedule(&Drawer::file_loss, 4)});
+    return lines({schedule(&Drawer::draw, 1), schedule(&Drawer::gaps, 8), schedule(&Drawer::file_loss, 4),
+                  base_.standby ? schedule(&Drawer::stop_of_either, 1) : ""});
   }
 
  private:
@@ -119,6 +120,10 @@ class Drawer {
     return {"gaps", spread(1, 20),
             lines({random_.chance(0.5) ? "process = \"host\"\n" : guests() + "process = \"guest\"\n",
                    "ms = [10, 300]\n", number("share", 0.1, 0.6)})};
+  }
+
+  Fault stop_of_either() {
+    return {random_.chance(0.5) ? "kill" : "hang", spread(0.005, 5), word("process", {"host", "standby"})};
   }
 
   // Most are drawn with a pause or an outage around them, since chance would seldom give one.

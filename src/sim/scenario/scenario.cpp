@@ -6,8 +6,8 @@
 #include <cmath>
 #include <random>
 
-#include "config/toml_file.h"
-#include "guest/options.h"
+#include "agent/options.h"
+#include "common/config/toml_file.h"
 #include "sim/scenario/keys.h"
 
 namespace cotime::sim {
@@ -102,6 +102,13 @@ void add_events(const Table& top, Scenario& scenario) {
   }
 }
 
+void read_reference(const Table& top, Scenario& scenario) {
+  scenario.on_tai = word_key<bool>(top, "reference", {"raw", "tai"}).value_or(scenario.on_tai);
+  if (!scenario.on_tai) return;
+  if (!scenario.steering_limit_ppm) top.refuse("reference", "needs steering_limit_ppm");
+  for (GuestSetup& guest : scenario.guests) guest.steering_ppm = *scenario.steering_limit_ppm;
+}
+
 std::uint64_t fresh_seed() { return std::random_device{}(); }
 
 }  // namespace
@@ -159,8 +166,8 @@ Scenario parse_scenario(std::string text, std::string origin, std::optional<std:
   const toml::table document = config::parse_toml(text, origin);
   const Table top(document);
   top.allow_only({"seconds", "guests", "seed", "transport", "host_mode", "steering_limit_ppm", "marker",
-                  "pin_daemon", "cores", "short_slice", "real_time_daemon", "packaged_weight", "group",
-                  "event"});
+                  "pin_daemon", "cores", "short_slice", "real_time_daemon", "packaged_weight", "standby",
+                  "reference", "group", "event"});
   top.require("seconds");
   top.require("guests");
 
@@ -179,6 +186,8 @@ Scenario parse_scenario(std::string text, std::string origin, std::optional<std:
   scenario.packaged_weight = top.boolean("packaged_weight").value_or(scenario.packaged_weight);
   scenario.short_slice =
       word_key<ShortSlice>(top, "short_slice", {"all", "daemon", "none"}).value_or(scenario.short_slice);
+  scenario.standby = top.boolean("standby").value_or(scenario.standby);
+  read_reference(top, scenario);
   for (const Table& group : top.tables("group")) apply_group(group, scenario);
   add_events(top, scenario);
   return scenario;

@@ -11,11 +11,11 @@
 #include <variant>
 #include <vector>
 
-#include "base/path.h"
-#include "base/time.h"
-#include "host/options.h"
-#include "records/launch.h"
-#include "sync/settings.h"
+#include "common/base/path.h"
+#include "common/base/time.h"
+#include "daemon/options.h"
+#include "protocol/records/launch.h"
+#include "servo/sync/settings.h"
 
 namespace cotime::sim {
 
@@ -73,6 +73,7 @@ struct GuestSetup {
   double walk_ppb = 2;
   Nanos floor_to_host{};
   Nanos floor_to_guest{};
+  double steering_ppm = 0;  // The limit of the host's reference, if that is a steered one.
 
   [[nodiscard]] Nanos firing_period() const;
 
@@ -82,13 +83,16 @@ struct GuestSetup {
   // The narrowest envelope that its bound may rest on.
   [[nodiscard]] sync::Envelope trusted_envelope() const;
   // Whether its bound may rest on a shared oscillator.
-  [[nodiscard]] bool trusts_shared() const { return shared_oscillator && pauses_are_marked && !envelope; }
+  [[nodiscard]] bool trusts_shared() const {
+    return shared_oscillator && pauses_are_marked && !envelope && steering_ppm == 0;
+  }
 };
 
 // Each enumeration lists its values in the order of the words in the file's reader.
 enum class Direction : std::uint8_t { kToHost, kToGuest };
 enum class Where : std::uint8_t { kQueue, kHidden };
-enum class Process : std::uint8_t { kHost, kAgent, kGuest, kVcpu };  // Only gaps strike a vCPU.
+// Only gaps strike a vCPU, and only a kill or a hang the standby alone.
+enum class Process : std::uint8_t { kHost, kAgent, kGuest, kVcpu, kStandby };
 
 struct Stall {
   double share = 0;
@@ -243,6 +247,8 @@ struct Scenario {
   std::optional<PerPath<bool>> paths;        // Empty for the product's default.
   std::optional<host::Mode> host_mode;       // Likewise.
   std::optional<double> steering_limit_ppm;  // As declared to the daemon.
+  bool on_tai = false;                       // The reference is `tai`, and needs that limit.
+  bool standby = false;
   Marker marker = Marker::kRegion;
   bool pin_daemon = false;
   std::optional<std::size_t> cores;  // The most that the host has.

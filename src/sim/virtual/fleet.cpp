@@ -8,7 +8,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/errors.h"
+#include "common/base/errors.h"
 #include "sim/report/fleet_report.h"
 #include "sim/scenario/random_faults.h"
 #include "sim/scenario/random_paths.h"

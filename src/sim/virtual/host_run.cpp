@@ -1,7 +1,8 @@
 #include "sim/virtual/host_run.h"
 
-#include "guest/vouching.h"
-#include "rounds/agent_machine.h"
+#include "agent/vouching.h"
+#include "servo/rounds/agent_machine.h"
+#include "sim/judge/standby_cover.h"
 #include "sim/virtual/wire.h"
 
 namespace cotime::sim {
@@ -11,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kThinking = 2us;  // From the last exchange to steering.
 constexpr Nanos kLookGap = 100ms;
+constexpr Nanos kHostInfoPeriod = 250ms;
 
 // One guest. Its agent is the shipped state machine, whose actions are performed here.
 class GuestRun {
@@ -25,12 +27,13 @@ class GuestRun {
         settings_(scenario.guests.at(guest).agent_settings()),
         paths_(scenario.paths_in_use()),
         host_{.timescale = kVirtualTimescale,
+              .steering_limit_ppm = scenario.guests.at(guest).steering_ppm,
               .phase = rounds::phase_of(static_cast<std::uint16_t>(guest + 1)),
               .least_period = rounds::least_period(scenario.guests.size()),
-              .reference_on_tsc = 1},
-        assurances_(
-            guest::vouch({.oscillator = settings_.oscillator}, scenario.guests.at(guest).launch(), host_)
-                .assurances) {
+              .reference_on_tsc = scenario.on_tai ? 0U : 1U,
+              .tick = {.multiplier = 1}},
+        launch_(scenario.guests.at(guest).launch()),
+        assurances_(vouched()) {
     evidence_.booted = scenario.guests.at(guest).start;
   }
 
@@ -49,6 +52,10 @@ class GuestRun {
   }
 
  private:
+  [[nodiscard]] sync::Assurances vouched() const {
+    return guest::vouch({.oscillator = settings_.oscillator}, launch_, host_).assurances;
+  }
+
   // An action during which the agent dies must leave no trace, and its result is ignored.
   [[nodiscard]] bool lives() const { return machine_.deaths() == deaths_before_ && !machine_.over(); }
 
@@ -56,7 +63,7 @@ class GuestRun {
     daemon_.book(machine_.now(), sleep.booking);
     look_on();
     const Nanos due = machine_.now() + sleep.time;
-    machine_.sleep_for(sleep.time + wake_up_latency(random_));
+    machine_.sleep_for(sleep.time + wake_up_latency(random_), agent_->synchronizer().sleeps_long());
     if (!lives()) return {};
     evidence_.rounds_due.push_back(std::min(due, machine_.now()));
     evidence_.round_starts.push_back(machine_.now());
@@ -65,13 +72,20 @@ class GuestRun {
 
   rounds::Action wake() {
     warm_.reset();
+    if (launch_.shared_oscillator == 1 && std::exchange(launch_.rate, machine_.rate()) != machine_.rate())
+      assurances_ = vouched();
+    host_.serial = (machine_.now() - daemon_.outages().daemon_started(machine_.now())) / kHostInfoPeriod;
     const clock::View view = machine_.view();
-    return agent_->on(rounds::Woke{.disrupted = machine_.page().check(view) != clock::Disruption::kNone,
+    const bool skims = std::exchange(markers_, view.markers) == view.markers &&
+                       agent_->may_skim(host_, assurances_, view.counter);
+    const bool disrupted = !skims && machine_.page().check(view) != clock::Disruption::kNone;
+    return agent_->on(rounds::Woke{.disrupted = disrupted,
                                    .host = host_,
                                    .assurances = assurances_,
                                    .paths = paths_,
                                    .published = daemon_.published(machine_.now()),
-                                   .now = view.counter});
+                                   .now = view.counter,
+                                   .skimmed = skims});
   }
 
   rounds::Action perform(const rounds::Exchange& exchange) {
@@ -81,8 +95,8 @@ class GuestRun {
     if (!lives()) return {};
     publishing_stall_ += outcome.publishing_stall;
     if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample);
-    return agent_->on(
-        rounds::Exchanged{outcome.sample ? &*outcome.sample : nullptr, outcome.took, outcome.late_residence});
+    return agent_->on(rounds::Exchanged{outcome.sample ? &*outcome.sample : nullptr, outcome.took,
+                                        outcome.late_residence, machine_.view().markers != markers_});
   }
 
   rounds::Action perform(const rounds::Check& /*check*/) {
@@ -101,6 +115,11 @@ class GuestRun {
     if (!lives()) return {};
     machine_.read();
     machine_.page().publish(*publish.model, machine_.view());
+    machine_.read();
+    return agent_->on(rounds::Published{daemon_.published(machine_.now()), machine_.counter()});
+  }
+
+  rounds::Action perform(const rounds::Keep& /*keep*/) {
     machine_.read();
     return agent_->on(rounds::Published{daemon_.published(machine_.now()), machine_.counter()});
   }
@@ -129,11 +148,13 @@ class GuestRun {
   sync::Settings settings_;
   PerPath<bool> paths_;
   records::HostInfo host_;
+  records::Launch launch_;
   sync::Assurances assurances_;
   ptp::DiscardCounts discards_{};
   std::unique_ptr<rounds::AgentMachine> agent_;
   std::uint64_t deaths_before_ = 0;
   std::optional<Path> warm_;  // The path whose cache lines the agent has used since it woke.
+  clock::Markers markers_;    // As the last round began.
   Nanos publishing_stall_{};
   std::optional<Calibration> stored_;
   sync::Evidence kept_;  // As in the page.
@@ -158,9 +179,14 @@ Evidence run_host(const Scenario& scenario) {
     if (!lands_as_planned(scenario.events[i])) continue;
     for (const Span& span : scenario.events[i].occurrences()) evidence.faults.push_back({i, span});
   }
-  Outages outages(scenario);
-  for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest)
-    GuestRun(scenario, guest, outages, evidence).run();
+  std::optional<Outages> outages;
+  std::optional<std::vector<Span>> last_cover;
+  for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest) {
+    // Most guests have the same cover, and a long run's outages are slow to work out.
+    const SpanSet cover = standby_cover(scenario, evidence.faults, guest);
+    if (std::exchange(last_cover, cover.spans()) != cover.spans()) outages.emplace(scenario, cover);
+    GuestRun(scenario, guest, outages.value(), evidence).run();
+  }
   return evidence;
 }
 

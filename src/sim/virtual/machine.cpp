@@ -1,6 +1,7 @@
 #include "sim/virtual/machine.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "sim/scenario/gap_draws.h"
 
@@ -55,12 +56,14 @@ void Machine::plan(const Event& event) {
     edges_.insert(edges_.end(), {{gap.at, kAgentHung, 1}, {gap.until, kAgentHung, -1}});
 }
 
-void Machine::sleep_for(Nanos span) {
+void Machine::sleep_for(Nanos span, bool wakes_at_marker) {
   const Nanos due = now_ - frozen_for_ + span;
   const std::uint64_t deaths = deaths_;
+  if (wakes_at_marker && scenario_.guests[guest_].reads_per_s > 0) slept_on_ = markers_;
   do {
     run_until(due + frozen_for_);
-  } while (now_ < due + frozen_for_ && deaths == deaths_ && !over());
+  } while (now_ < due + frozen_for_ && deaths == deaths_ && !over() && !is_rung());
+  slept_on_.reset();
 }
 
 void Machine::run_through_events(Nanos time) {
@@ -77,6 +80,7 @@ void Machine::run_through_events(Nanos time) {
       cross(edge);
       ++next_edge_;
       read();
+      if (is_rung()) time = now_;
       if (deaths != deaths_) time = now_;  // Its successor does not finish its sleep.
     } else {
       next_reading_ = now_ + Nanos{static_cast<std::int64_t>(random_.within(kReadingGapNs))};
@@ -88,6 +92,7 @@ void Machine::run_through_events(Nanos time) {
 void Machine::cross(const Edge& edge) {
   if (edge.hold == kAlarm) {
     markers_.signal = markers_.signal.alarmed();
+    slept_on_.reset();
     return;
   }
   holds_.at(edge.hold) += edge.change;
@@ -106,6 +111,7 @@ void Machine::cross_pause(const Pause& pause, int change) {
   }
   counter_base_ += pause.jump;
   if (!pause.bumps_marker() || !scenario_.guests[guest_].pauses_are_marked) return;
+  state_rate();
   if (scenario_.has_vmclock()) ++markers_.vmclock;
   if (!scenario_.marks_region()) return;
   ++markers_.signal.word;
@@ -117,6 +123,12 @@ void Machine::boot() {
   counter_base_ = counter_at_boot(scenario_, guest_, boots_++) - oscillator_.count_at(now_);
   page_ = {};
   log_.begin();
+  state_rate();
+}
+
+void Machine::state_rate() {
+  const double ratio = std::ldexp(1 + oscillator_.ppm_at(now_) * sync::kPpm, records::StatedRate::kShift);
+  rate_ = {.ratio = static_cast<std::uint64_t>(std::llround(ratio)), .rounding = 1};
 }
 
 void Machine::read() {

@@ -4,9 +4,10 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "clock/page_model.h"
+#include "clock/page/page_model.h"
 #include "sim/judge/reader_log.h"
 #include "sim/oscillator/oscillator.h"
 #include "sim/scenario/random.h"
@@ -35,6 +36,9 @@ class Machine {
   }
   [[nodiscard]] clock::PageModel& page() { return page_; }
 
+  // As the hypervisor stated it at the last boot or marked pause. A tick of the host's TSC is 1 ns.
+  [[nodiscard]] const records::StatedRate& rate() const { return rate_; }
+
   // May return much later than asked.
   void run_until(Nanos time) {
     if (time < undisturbed_until_) {
@@ -44,8 +48,9 @@ class Machine {
     }
   }
   void run_for(Nanos span) { run_until(now_ + span); }
-  // A guest's timers run off its counter, so time spent frozen does not count.
-  void sleep_for(Nanos span);
+  // A guest's timers run off its counter, so time spent frozen does not count. The first reading after a
+  // marker may end the sleep.
+  void sleep_for(Nanos span, bool wakes_at_marker);
 
   // Takes a reading, and judges it.
   void read();
@@ -65,7 +70,9 @@ class Machine {
   void run_through_events(Nanos time);
   void cross(const Edge& edge);
   void cross_pause(const Pause& pause, int change);
+  [[nodiscard]] bool is_rung() const { return slept_on_ && *slept_on_ != markers_; }
   void boot();
+  void state_rate();
 
   const Scenario& scenario_;
   std::size_t guest_;
@@ -75,7 +82,8 @@ class Machine {
   Random random_;
   std::vector<Edge> edges_;
   std::size_t next_edge_ = 0;
-  std::array<int, kHolds> holds_{1};  // Off, until the first boot.
+  std::array<int, kHolds> holds_{1};        // Off, until the first boot.
+  std::optional<clock::Markers> slept_on_;  // While a marker would wake the agent.
   int freezes_ = 0;
   Nanos frozen_at_{};
   Nanos frozen_for_{};  // In all, as of the last thaw.
@@ -85,6 +93,7 @@ class Machine {
   RawTime counter_base_{};
   clock::Markers markers_;
   records::Dated marked_;
+  records::StatedRate rate_;
   std::uint64_t deaths_ = 0;
   std::size_t boots_ = 0;
   clock::PageModel page_;

@@ -1,8 +1,8 @@
 #include "sim/virtual/outages.h"
 
-#include "host/cadence.h"
-#include "rounds/burst.h"
-#include "rounds/timetable.h"
+#include "daemon/serve/cadence.h"
+#include "servo/rounds/burst.h"
+#include "servo/rounds/timetable.h"
 #include "sim/judge/timeline.h"
 #include "sim/oscillator/oscillator.h"
 #include "sim/scenario/gap_draws.h"
@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 // The model's figures for what the real daemon does.
 constexpr Nanos kStartUp = 5ms;
+// The standby serves this long after a tick that the daemon has missed.
+constexpr Nanos kTakeOver = 2ms;
 // How long an agent takes to find new regions. It looks more often once it has noticed the silence.
 constexpr Nanos kSlowLook = 100ms;
 constexpr Nanos kQuickLook = 10ms;
@@ -66,10 +68,22 @@ std::vector<Span> deaths(const Scenario& scenario) {
   return spans;
 }
 
-std::vector<Span> stops(const Scenario& scenario) {
-  std::vector<Span> spans = spans_where(scenario, [](const Event& event) {
+// Requests wait for a standby that takes over, as they do for a daemon that is stopped.
+std::vector<Span> take_overs(const SpanSet& no_daemon, const SpanSet& cover) {
+  std::vector<Span> spans = no_daemon.without(no_daemon.without(cover)).spans();
+  for (Span& span : spans) {
+    const Nanos missed = rounds::next_multiple(kVirtualStart + span.at - 1ns, rounds::kTick) - kVirtualStart;
+    span.until = std::min(span.until, missed + kTakeOver);
+  }
+  return spans;
+}
+
+std::vector<Span> stops(const Scenario& scenario, const SpanSet& cover) {
+  const SpanSet hangs(spans_where(scenario, [](const Event& event) {
     return event.as<Hang>() != nullptr && event.stops(Process::kHost);
-  });
+  }));
+  std::vector<Span> spans = hangs.without(cover).spans();
+  std::ranges::copy(take_overs(hangs | SpanSet(deaths(scenario)), cover), std::back_inserter(spans));
   Random random(scenario.seed, {kMachineStream});
   for (const Event& event : scenario.events) {
     if (event.as<Stall>() != nullptr && event.as<Stall>()->scope == Process::kHost)
@@ -83,12 +97,13 @@ std::vector<Span> stops(const Scenario& scenario) {
 
 SpanCursor::SpanCursor(std::vector<Span> spans) : spans_(joined(std::move(spans), 0ns)) {}
 
-Outages::Outages(const Scenario& scenario)
-    : stopped_(stops(scenario)),
+Outages::Outages(const Scenario& scenario, const SpanSet& cover)
+    : deaths_(SpanSet(deaths(scenario)).without(cover).spans()),
+      stopped_(stops(scenario, cover)),
       flooded_(rogue_spans(scenario, Rogue::Does::kFlood)),
       scribbled_(rogue_spans(scenario, Rogue::Does::kScribble)) {
   const bool polls = scenario.host_mode.value_or(host::Options{}.mode) == host::Mode::kPoll;
-  std::vector<Span> silences = deaths(scenario);
+  std::vector<Span> silences = deaths_;
   silent_ = SpanCursor(silences);
   for (const Nanos excursion : Oscillator::of_host(scenario).excursions({}, {})) {
     // At the latest: a daemon that sleeps looks when it wakes.
@@ -100,6 +115,11 @@ Outages::Outages(const Scenario& scenario)
     silences.push_back({seen, seen + host::kHoldDown});
   }
   silent_ = SpanCursor(silences);
+}
+
+Nanos Outages::daemon_started(Nanos time) const {
+  const auto next = std::ranges::upper_bound(deaths_, time, {}, &Span::until);
+  return next == deaths_.begin() ? 0ns : std::prev(next)->until;
 }
 
 }  // namespace cotime::sim

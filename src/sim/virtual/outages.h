@@ -1,10 +1,11 @@
-// When a virtual host's daemon is dead or stopped, and its ring abused. That is settled before any guest
-// runs, so that each guest can then be simulated alone, from start to end.
+// When a virtual host leaves one guest unserved, and when its ring is abused. That is settled before the
+// guest runs, so that each guest can be simulated alone, from start to end. A standby that serves is modelled
+// as the daemon itself.
 #pragma once
 
 #include <vector>
 
-#include "sim/scenario/scenario.h"
+#include "sim/judge/spans.h"
 
 namespace cotime::sim {
 
@@ -30,12 +31,16 @@ class SpanCursor {
 
 class Outages {
  public:
-  explicit Outages(const Scenario& scenario);
+  // `cover` is the guest's standby_cover().
+  Outages(const Scenario& scenario, const SpanSet& cover);
 
   // The span that holds `time`, if any, in which the daemon is dead or distrusts its reference,
   [[nodiscard]] const Span* silence(Nanos time) { return silent_.holding(time); }
   // and that in which it is stopped, and keeps what it holds.
   [[nodiscard]] const Span* stop(Nanos time) { return stopped_.holding(time); }
+
+  // When the latest daemon to have started by `time` did so.
+  [[nodiscard]] Nanos daemon_started(Nanos time) const;
 
   [[nodiscard]] bool ring_flooded(Nanos time) { return flooded_.holding(time) != nullptr; }
   [[nodiscard]] bool ring_scribbled(Nanos time) { return scribbled_.holding(time) != nullptr; }
@@ -44,6 +49,7 @@ class Outages {
   [[nodiscard]] const std::vector<Nanos>& alarms() const { return alarms_; }
 
  private:
+  std::vector<Span> deaths_;
   SpanCursor silent_;
   SpanCursor stopped_;
   SpanCursor flooded_;

@@ -1,6 +1,6 @@
 #include "sim/virtual/translations.h"
 
-#include "rounds/timetable.h"
+#include "servo/rounds/timetable.h"
 
 namespace cotime::sim {
 namespace {
@@ -17,7 +17,7 @@ constexpr Nanos kReportPeriod = 250ms;
 
 Translations::Translations(const Scenario& scenario, std::uint64_t timescale, Outages& outages,
                            TranslationLog& log)
-    : limit_ppm_(scenario.steering_limit_ppm),
+    : limit_ppm_(scenario.on_tai ? 0 : scenario.steering_limit_ppm),
       timescale_(timescale),
       outages_(outages),
       clock_(scenario),

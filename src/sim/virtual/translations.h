@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "clock/clock_model.h"
-#include "host/system_clock_model.h"
+#include "clock/page/clock_model.h"
+#include "daemon/utc/system_clock_model.h"
 #include "sim/judge/translation_probe.h"
 #include "sim/scenario/random.h"
 #include "sim/virtual/outages.h"

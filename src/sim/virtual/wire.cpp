@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "ptp/responder.h"
-#include "transport/stream.h"
+#include "protocol/ptp/responder.h"
+#include "protocol/transport/stream.h"
 
 namespace cotime::sim {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "ptp/exchange.h"
-#include "rounds/burst.h"
+#include "protocol/ptp/exchange.h"
+#include "servo/rounds/burst.h"
 #include "sim/scenario/fault_draws.h"
 #include "sim/virtual/machine.h"
 

@@ -148,6 +148,45 @@ TEST(Avoidable, NotIfARealMachineSlowedDownForMostGuests) {
   EXPECT_EQ(with(3), std::nullopt);
 }
 
+// The path proves 940 ns but for 320 ms from `lapse`. The guest enters at 10 s, and drops out at 11 s.
+Dropout after_a_lapse(Nanos lapse, Nanos out_since = 0s, Nanos round_trip = 1880ns) {
+  Trial trial;
+  for (Nanos at = 0s; at < 20s; at += 8ms) trial.evidence.guests[0].round_starts.push_back(at);
+  trial.exchange({0s, lapse}, round_trip).exchange({lapse, lapse + 320ms}, 3us);
+  trial.exchange({lapse + 320ms, 20s}, round_trip);
+  return trial.lapse({{out_since, 10s}, {11s, 20s}}).findings().dropouts.back();
+}
+
+TEST(EntryWasDue, OnlyIfEveryRoundOfALongTrialProvedTheBound) {
+  EXPECT_TRUE(after_a_lapse(7040ms).entry_was_due);
+  EXPECT_FALSE(after_a_lapse(7360ms).entry_was_due);
+  EXPECT_FALSE(after_a_lapse(8800ms).entry_was_due);
+  EXPECT_FALSE(after_a_lapse(1s, 0s, 1900ns).entry_was_due) << "a bound within 60 ns of the limit";
+}
+
+TEST(EntryWasDue, WhateverLapsedInThePromisedThreeSeconds) {
+  EXPECT_TRUE(after_a_lapse(8800ms, 6200ms).entry_was_due);
+  EXPECT_FALSE(after_a_lapse(8800ms, 6s).entry_was_due);
+}
+
+TEST(EntryWasDue, ALongSilenceOrAnyRestartBeginsTheThreeSecondsAgain) {
+  const auto after_a_silence = [](Nanos length, const std::string& events = "") {
+    Trial trial(events);
+    for (Nanos at = 0s; at < 20s; at += 8ms) trial.evidence.guests[0].round_starts.push_back(at);
+    trial.exchange({0s, 8s - length}, 1880ns).exchange({8s, 8320ms}, 3us).exchange({8320ms, 20s}, 1880ns);
+    return trial.lapse({{0s, 10s}, {11s, 20s}}).findings().dropouts.back();
+  };
+  EXPECT_TRUE(after_a_silence(400ms).entry_was_due);
+  EXPECT_FALSE(after_a_silence(384ms).entry_was_due);
+  EXPECT_TRUE(after_a_silence(40ms, outage(7.96, 8)).entry_was_due);
+}
+
+TEST(EntryWasDue, AtOnceIfTheMarginWasAmple) { EXPECT_TRUE(after_a_lapse(8800ms, 0s, 1400ns).entry_was_due); }
+
+TEST(EntryWasDue, DoesNotMakeADropoutUnavoidable) {
+  EXPECT_EQ(after_a_lapse(7040ms).avoidable, Avoidable::kEnteredTooSoon);
+}
+
 // With this envelope no proof lasts for 300 ms, so only the promise of a ride-through makes it avoidable.
 TEST(Avoidable, InAShortOutageAfterASecondOfQuickExchanges) {
   const auto with = [](double until, Nanos from, Nanos round_trip) {

@@ -471,6 +471,25 @@ TEST(Epochs, AFallBelowAnotherHandleAfterALossWithNoAgentIsReportedAsTheKnownBug
   EXPECT_EQ(trial.verdict().guests[0].disorder_after_loss, 5ns);
 }
 
+TEST(Epochs, ALossExcusesAFallOnlyByTheTimeOutsideSyncedAndTheCountersLeaps) {
+  const auto broken = [](const std::string& events, Nanos fall, std::uint64_t epoch) {
+    return Trial(kOrphaning + events)
+        .read([=](Nanos time, Observation& seen) {
+          seen.epoch = time < 6100ms ? 7 : epoch;
+          if (time >= 5600ms && time < 6200ms) Trial::hold_over(seen, 0ns, kUnbounded);
+          if (time == 6100ms) seen.earlier_epochs_floor = seen.reading.time + fall;
+        })
+        .broken();
+  };
+  const std::string leap = event("pause", 4.5, 4.6, "counter = 'running'\njump_ns = 2e9");
+  for (const std::uint64_t epoch : {std::uint64_t{8}, clock::kPrivateEpochs}) {
+    EXPECT_THAT(broken("", 500ms, epoch), Not(Contains(Promise::kOrder)));
+    EXPECT_THAT(broken("", 520ms, epoch), Contains(Promise::kOrder));
+    EXPECT_THAT(broken(leap, 2500ms, epoch), Not(Contains(Promise::kOrder)));
+    EXPECT_THAT(broken(leap, 2520ms, epoch), Contains(Promise::kOrder));
+  }
+}
+
 TEST(Epochs, ALossWithNoAgentExcusesNoLaterEpoch) {
   const auto below_another = [](Nanos time, Observation& seen) {
     seen.epoch = time < 6s ? 7 : time < 15100ms ? 8 : 9;

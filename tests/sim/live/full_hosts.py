@@ -29,12 +29,20 @@ def crowd(cores, oscillator):
     return host(64 * cores, cores, 20, oscillator) + LOADS["loop-on-each-core"] + pause_and_restart(5, 10)
 
 
-def assert_back_within_3_s(run, recoveries, boots_may_be_late=False):
-    """Each guest was seen to return that often, so no stretch was too short to show a breach."""
+def assert_back_within_3_s(run, recoveries, agents_load_slowly=False):
+    """Each guest was seen to return that often, so no stretch was too short to show a breach.
+
+    The judge counts a boot's 3 s from the agent's launch, and the manual from when agent and daemon both
+    run. In a crowd those lie far apart, so `agents_load_slowly` counts from the guest's first exchange.
+    """
     late_boots = 0
     for guest in run.report["guests"]:
-        late = [each["after"] for each in guest["recoveries"] if each["took_ns"] > 3e9]
-        assert late == [] or (boots_may_be_late and late == ["boot"]), run.output
+        late = [each for each in guest["recoveries"] if each["took_ns"] > 3e9]
+        assert [each["after"] for each in late] in ([], ["boot"] * agents_load_slowly), run.output
+        for boot in late:
+            began, synced = guest["first_exchange"], boot["at"] + boot["took_ns"] / 1e9
+            with run.unless_time_was_stolen(began, synced, synced - began - 3):
+                assert synced - began <= 3, run.output
         late_boots += len(late)
         assert len(guest["recoveries"]) >= recoveries, run.output
         assert guest["recoveries_not_judged"] == 0, run.output

@@ -31,7 +31,7 @@ def crowds(request, tmp_path_factory):
 @pytest.mark.parametrize("oscillator", ["own", "shared"])
 def test_with_no_privilege_every_guest_is_synced_within_3_s_and_stays(crowds, oscillator):
     run = crowds[oscillator].result()
-    assert_back_within_3_s(run, 3, boots_may_be_late=True)
+    assert_back_within_3_s(run, 3, agents_load_slowly=True)
     run.assert_none("dropouts")
 
 

@@ -40,7 +40,7 @@ def test_every_guest_is_synced_within_3_s_and_stays(loaded_runs, case):
 def test_so_is_a_crowd_whatever_runs_on_the_other_cores(loaded_runs, case):
     """How long its boot takes follows the cores' speed, and is the benchmark's to say."""
     run = loaded_runs[case].result()
-    assert_back_within_3_s(run, 3, boots_may_be_late=True)
+    assert_back_within_3_s(run, 3, agents_load_slowly=True)
     run.assert_none("dropouts")
 
 

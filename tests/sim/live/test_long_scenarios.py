@@ -43,16 +43,15 @@ def test_no_dropout_was_avoidable(run):
     run.assert_none("avoidable_dropouts")
 
 
-# The machine's own delay wanders across the limit here, so a guest can enter in a lucky spell. That is an
-# open bug, which has a strict test in tests/sim/virtual. On the steady path, those allow no such dropout.
+# The machine's own delay wanders across the limit here. An entry that the promised 3 s called for may meet
+# slower exchanges afterwards, whatever the agent does: see journal/bugs/lucky-guest-enters-too-soon.md. In
+# virtual time, where the path is steady, this scenario is allowed no avoidable dropout at all.
 @pytest.mark.parametrize("name", ["hard/slow-path"])
 def test_no_dropout_was_avoidable_on_the_slowest_path(run):
-    too_soon = [dropout for guest in run.report["guests"] for dropout in guest["dropout_list"]
-                if dropout["avoidable"] == "entered_too_soon"]
-    is_rare = len(too_soon) <= 1
-    run.assert_none("avoidable_dropouts", known=lambda _, dropout: is_rare and dropout in too_soon)
-    if too_soon:
-        pytest.xfail("known bug: lucky-guest-enters-too-soon")
+    def had_to_enter(_, dropout):
+        return dropout["avoidable"] == "entered_too_soon" and dropout["entry_was_due"]
+
+    run.assert_none("avoidable_dropouts", known=had_to_enter)
 
 
 @pytest.mark.parametrize("name", ["ferrowind"])

@@ -35,7 +35,7 @@ def plant_runs(request, tmp_path_factory):
 def test_no_guest_leaves_synced_for_a_fault_that_is_not_its_own(plant_runs, case):
     """How long a crowd's boot takes follows the cores' speed, and is the benchmark's to say."""
     run = plant_runs[case].result()
-    assert_back_within_3_s(run, 1, boots_may_be_late=True)
+    assert_back_within_3_s(run, 1, agents_load_slowly=True)
     run.assert_none("dropouts")
 
 

@@ -1,10 +1,10 @@
 // Defects in the agent. The linker puts these functions between the timing loop and the real ones.
 #include <cmath>
 
+#include "clock/publish/publisher.h"
 #include "planted.h"
-#include "publish/publisher.h"
-#include "rounds/events.h"
-#include "sync/synchronizer.h"
+#include "servo/rounds/events.h"
+#include "servo/sync/synchronizer.h"
 
 namespace cotime::rounds {
 class AgentMachine;

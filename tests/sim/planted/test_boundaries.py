@@ -11,9 +11,10 @@ SOURCES = Path(__file__).parents[3] / "src"
 SHIPPED = ["bin/cotime-host", "bin/cotime-guest", "bin/cotime", "lib/libcotime.so"]
 MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adjtimex?)$|_clock::now\(\)")
 
-# The agent's services date logs and handovers, pace saves and feed chrony. None of that reaches the estimate.
+# The agent's services date logs and handovers, pace their own work and feed chrony. None of that reaches the
+# estimate.
 SERVICES = ("calibration_keeper", "capture", "chrony_feed", "clock_comparison", "event_log",
-            "status_service", "disk_note", "handover_date")
+            "status_service", "disk_note", "handover_date", "courtesy")
 
 
 def output_of(*command):
@@ -21,7 +22,8 @@ def output_of(*command):
 
 
 def archive(part):
-    return PREFIX / f"src/{part}/libcotime_{part}.a"
+    [found] = (PREFIX / "src").rglob(f"libcotime_{part}.a")
+    return found
 
 
 def users_of_machine_clocks(part):
@@ -39,7 +41,7 @@ def test_guest_logic_reads_no_clock_of_the_machine(part):
 def test_nor_do_the_agents_files_that_are_compiled_as_one():
     """Their object does not say which of them reads a clock, so this has to look at the sources."""
     reads = re.compile(r"(Steady|_clock)::now|read_clock|utc_now|clock_gettime|gettimeofday|adjtime")
-    users = {file.stem for file in (SOURCES / "guest").iterdir() if reads.search(file.read_text())}
+    users = {file.stem for file in (SOURCES / "agent").iterdir() if reads.search(file.read_text())}
     assert users
     assert users <= {*SERVICES}
 
@@ -53,7 +55,7 @@ def test_the_protocol_and_the_estimator_never_read_the_tsc(part):
     assert not re.search(r"\srdtscp?\b", output_of("objdump", "-d", archive(part)))
 
 
-@pytest.mark.parametrize("part", ["guest", "clock", "publish"])
+@pytest.mark.parametrize("part", ["agent", "clock"])
 def test_the_agent_and_the_library_read_the_tsc_only_through_the_counter(part):
     """The counter is inlined, so this has to look at the sources."""
     files = [file for file in (SOURCES / part).rglob("*") if file.suffix in (".h", ".cpp")]

@@ -4,8 +4,8 @@
 #include <fstream>
 #include <set>
 
-#include "base/errors.h"
-#include "config/toml_file.h"
+#include "common/base/errors.h"
+#include "common/config/toml_file.h"
 #include "sim/scenario/random_faults.h"
 #include "sim/scenario/sample_scenario.h"
 #include "support/scratch_folder.h"
@@ -98,6 +98,14 @@ TEST(ScenarioFile, RefusalsNameTheLineAndTheCause) {
       {"[[event]]\nkind = 'stall'\nms = 1\nshare = 2", "s.toml:6: share must be from 0 to 1, not 2"},
       {"[[event]]\nkind = 'hang'\nprocess = 'guest'", R"(s.toml:5: process cannot be "guest")"},
       {"[[event]]\nkind = 'kill'\nprocess = 'host'\nguests = '0'", "s.toml:6: guests does not go with"},
+      {"[[event]]\nkind = 'kill'\nprocess = 'standby'", "s.toml:5: process needs standby = true"},
+      {"standby = true\n[[event]]\nkind = 'hang'\nprocess = 'standby'\nguests = '0'",
+       "s.toml:7: guests does not go with"},
+      {"standby = true\n[[event]]\nkind = 'gaps'\nprocess = 'standby'",
+       R"(s.toml:6: process cannot be "standby")"},
+      {"reference = 'tai'", "s.toml:3: reference needs steering_limit_ppm"},
+      {"reference = 'tai'\nsteering_limit_ppm = 1\n[[event]]\nkind = 'system_clock'\nstep_ns = 1",
+       "s.toml:6: kind cannot change TAI"},
       {kill + "region = 'kept'", "s.toml:6: region goes with"},
       {kill + "at = 20", "s.toml:6: at must be before the scenario's end"},
       {kill + "at = 5\nuntil = 4", "s.toml:7: until must be later than at"},
@@ -149,6 +157,14 @@ TEST(RandomFaults, ReplayFromTheirTextAndCoverTheKinds) {
   // A `reference` step leaves the envelope, and a `system_clock` event reaches no guest's clock. A `load`
   // or a `quota` would make it another host, so `gaps` stand for them.
   EXPECT_EQ(kinds.size(), std::variant_size_v<Action> - 4);
+}
+
+TEST(RandomFaults, KillAndHangAStandby) {
+  std::set<std::string> labels;
+  for (const Event& event :
+       with_random_faults(parse_scenario("seconds = 120\nguests = 5\nstandby = true", "s", 1)).events)
+    labels.insert(event.label());
+  EXPECT_THAT(labels, testing::IsSupersetOf({"kill standby", "hang standby"}));
 }
 
 }  // namespace

@@ -47,6 +47,13 @@ def test_random_faults_break_no_promise(tmp_path, transport, mode):
     random_faults_break_no_promise(tmp_path, transport, mode, hosts=6)
 
 
+@pytest.mark.parametrize("reference", ["raw", "tai"])
+def test_random_faults_of_a_daemon_and_its_standby_break_no_promise(tmp_path, reference):
+    text = f"seconds = 60\nguests = 4\nstandby = true\nsteering_limit_ppm = 1\nreference = '{reference}'"
+    report = run_virtual(written(tmp_path, text), tmp_path, "--random-faults", "--hosts", 6, "--seed", 1)
+    assert report["avoidable_by_reason"]["single_failure"] == 0 < report["dropouts_by_cause"]["daemon_outage"]
+
+
 def test_random_faults_keep_to_what_a_shared_oscillator_assumes(tmp_path):
     group = "group = [{oscillator = 'shared', sync_hz = 'auto'}]"
     scenario = written(tmp_path, f"seconds = 120\nguests = 4\n{group}")
@@ -129,27 +136,21 @@ def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
     assert not breaches_on_that_path(tmp_path, "ring")
 
 
-def recovery_with_the_daemon_often_away(tmp_path, hosts):
+@known_bug("slow-path-and-absent-daemon-enter-late")
+def test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away(tmp_path):
+    """One host in a hundred shows the bug by chance, so a few hosts could pass or fail for any change."""
     text = """seconds = 12
 guests = 4
 event = [{kind = "delay", where = "hidden", direction = "to_host", ns = 700, jitter_ns = 37},
          {kind = "delay", where = "hidden", direction = "to_guest", ns = 500, jitter_ns = 11},
          {kind = "gaps", process = "host", ms = [10, 300], share = 0.3},
          {kind = "pause", counter = "frozen", at = 5, until = 5.5}]"""
-    sim(written(tmp_path, text), "--virtual", "--seed", 1, "--hosts", hosts, "--out", tmp_path)
+    sim(written(tmp_path, text), "--virtual", "--seed", 1, "--hosts", 500, "--out", tmp_path)
     promises = json.loads((tmp_path / "report.json").read_text())["promises"]
     assert {name for name, promise in promises.items() if promise["breaches"]} <= {"recovery_3s"}
-    assert promises["recovery_3s"]["checked"]
-    return promises["recovery_3s"]
-
-
-def test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away(tmp_path):
-    assert recovery_with_the_daemon_often_away(tmp_path, 20)["held"]
-
-
-@known_bug("slow-path-and-absent-daemon-enter-late")
-def test_and_synced_then_lasts_for_a_second_on_every_such_host(tmp_path):
-    recovery = recovery_with_the_daemon_often_away(tmp_path, 100)
+    recovery = promises["recovery_3s"]
+    assert recovery["checked"] == 500 * 4 * 2
+    assert recovery["breaches"] <= 2 * recovery["checked"] / 300  # The README says about one in 300.
     with the_bug():
         assert recovery["held"]
 
@@ -160,6 +161,17 @@ guests = 24
 event = [{kind = "pause", counter = "frozen", step_ppm = 26, at = 3, until = 4},
          {kind = "gaps", process = "guest", ms = [10, 300], share = 0.5, at = 2}]"""
     report = run_virtual(written(tmp_path, text), tmp_path, "--hosts", 4, "--seed", 1)
+    assert report["worst"]["overshoot_ns"]["value"] <= 250
+
+
+@pytest.mark.parametrize("step_ppm", [-300, -60, 60, 300])
+def test_a_move_to_another_crystal_and_a_host_with_long_gaps_causes_no_overshoot(tmp_path, step_ppm):
+    """A first round proves only the offset, and the second may be a third of a second away."""
+    text = f"""seconds = 4
+guests = 8
+event = [{{kind = "pause", counter = "frozen", step_ppm = {step_ppm}, at = 2, until = 2.2}},
+         {{kind = "gaps", process = "agent", ms = [5, 400], share = 0.7, at = 1.5, until = 3.5}}]"""
+    report = run_virtual(written(tmp_path, text), tmp_path, "--hosts", 20, "--seed", 1)
     assert report["worst"]["overshoot_ns"]["value"] <= 250
 
 
@@ -174,14 +186,6 @@ event = [{kind = "stall", scope = "agent", share = 0.6, ms = [0.01, 3]},
          {kind = "pause", counter = "frozen", at = 3.34, until = 27, every = 1.64, lasts = 0.3}]"""
     report = run_virtual(written(tmp_path, text), tmp_path, "--hosts", 100, "--seed", 1)
     assert report["worst"]["overshoot_ns"]["value"] <= 250
-
-
-def only_a_known_bug_breaks(promise, text, folder, seed=1):
-    sim(written(folder, text), "--virtual", "--seed", seed, "--hosts", 200, "--out", folder)
-    promises = json.loads((folder / "report.json").read_text())["promises"]
-    assert {name for name, judged in promises.items() if judged["breaches"]} <= {promise}
-    with the_bug():
-        assert promises[promise]["held"]
 
 
 def assert_no_host_has_a_breach(text, folder, seed=1):
@@ -207,13 +211,31 @@ def test_a_late_model_does_not_pull_a_young_clock_back_through_the_truth(tmp_pat
     assert_no_host_has_a_breach(young_and_stalled(0.3, 100), tmp_path, seed=6900)
 
 
+@known_bug("young-frequency-outruns-the-first-step")
+def test_a_clock_that_has_just_left_its_edge_does_not_overshoot_in_a_stall(tmp_path):
+    scenario = written(tmp_path, young_and_stalled(0.3, 100))
+    sim(scenario, "--virtual", "--seed", 11500, "--hosts", 200, "--out", tmp_path)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert {breach["promise"] for breach in report["breaches"]} <= {"no_overshoot"} and not report["failures"]
+    assert sum(not host["held"] for host in report["each_host"]) <= 1
+    assert report["worst"]["overshoot_ns"]["value"] <= 400  # As the README says.
+    with the_bug():
+        assert report["promises"]["no_overshoot"]["held"]
+
+
 @known_bug("clock-drifts-through-a-wide-proof")
 def test_a_young_clock_does_not_drift_through_the_truth_in_long_stalls(tmp_path):
     text = """seconds = 2
 guests = 8
 event = [{kind = "stall", scope = "agent", share = 0.9, ms = [0.05, 100]},
          {kind = "pause", counter = "frozen", at = 0.1, until = 0.4}]"""
-    only_a_known_bug_breaks("no_overshoot", text, tmp_path)
+    sim(written(tmp_path, text), "--virtual", "--seed", 1, "--hosts", 200, "--out", tmp_path)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert {breach["promise"] for breach in report["breaches"]} <= {"no_overshoot"} and not report["failures"]
+    assert sum(not host["held"] for host in report["each_host"]) <= 1
+    assert report["worst"]["overshoot_ns"]["value"] <= 32_000  # As the README says.
+    with the_bug():
+        assert report["promises"]["no_overshoot"]["held"]
 
 
 def test_a_short_pause_under_a_wide_bound_leaves_no_more_lead_than_allowed(tmp_path):
@@ -247,9 +269,10 @@ def promises_of_crowded_hosts(folder):
 
 @known_bug("stalled-crowd-enters-late")
 def test_guests_that_seldom_meet_the_daemon_are_synced_within_3_s(tmp_path):
-    promises = promises_of_crowded_hosts(tmp_path)
+    recovery = promises_of_crowded_hosts(tmp_path)["recovery_3s"]
+    assert recovery["breaches"] <= recovery["checked"] / 30  # As the README says.
     with the_bug():
-        assert promises["recovery_3s"]["held"]
+        assert recovery["held"]
 
 
 def test_a_frequency_from_stalled_exchanges_makes_no_overshoot(tmp_path):
@@ -266,9 +289,19 @@ def test_a_clock_that_was_set_from_a_long_stall_only_slews(tmp_path):
 @known_bug("lucky-guest-enters-too-soon")
 def test_lucky_exchanges_let_no_guest_in_that_then_drops_out(tmp_path):
     scenario = written(tmp_path, "seconds = 25\nguests = 4\n")
-    report = run_virtual(scenario, tmp_path, "--random-paths", "--seed", 325239250)
+    reports = [run_virtual(scenario, tmp_path, "--random-paths", "--seed", 325239250)]
+    # On this path about one guest in eight has such a dropout after its boot, whatever the draws.
+    scenario = written(tmp_path, """seconds = 5
+guests = 8
+event = [{kind = "delay", where = "hidden", direction = "to_host", ns = 750, jitter_ns = 300},
+         {kind = "delay", where = "hidden", direction = "to_guest", ns = 750, jitter_ns = 300},
+         {kind = "gaps", process = "host", ms = [1, 30], share = 0.3}]""")
+    reports += [run_virtual(scenario, tmp_path, "--seed", seed) for seed in range(1, 13)]
+    avoidable = [dropout for report in reports for guest in report["guests"]
+                 for dropout in guest["dropout_list"] if dropout["avoidable"]]
+    assert all(each["avoidable"] == "entered_too_soon" and each["entry_was_due"] for each in avoidable)
     with the_bug():
-        assert report["worst"]["avoidable_dropouts"]["value"] == 0
+        assert avoidable == []
 
 
 def test_guests_that_stop_hurrying_together_are_no_herd(tmp_path):

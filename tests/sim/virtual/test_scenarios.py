@@ -7,12 +7,13 @@ import pytest
 from lab import PREFIX, SCENARIOS, names_in
 
 WITHOUT_DROPOUTS = ["ferrowind-shared", "actuators", "cases/lopsided-resume", "hard/few-clean-samples",
-                    "hard/wide-jitter", "hard/low-rate",
+                    "hard/wide-jitter", "hard/low-rate", "standby/one-at-a-time", "standby/on-tai",
                     *(name for name in names_in("dropouts", "isolation") if name != "isolation/ring-alone")]
-EVERY = sorted({"ferrowind", "hidden-asymmetry", "demo", *WITHOUT_DROPOUTS,
-                *names_in("cases", "hard", "isolation")})
+EVERY = sorted({"ferrowind", "hidden-asymmetry", "demo", "standby", *WITHOUT_DROPOUTS,
+                *names_in("cases", "hard", "isolation", "standby")})
 
-COSTLY = ["ferrowind", "hidden-asymmetry", "demo", "hard/slow-path"]
+COSTLY = ["ferrowind", "hidden-asymmetry", "demo", "hard/slow-path", "standby", "standby/one-at-a-time",
+          "standby/on-tai"]
 
 
 @pytest.fixture
@@ -56,6 +57,20 @@ def test_no_refreshed_stamp_escapes_a_hidden_delay(report):
 def test_the_long_outage_costs_each_running_guest_one_dropout(report):
     assert report["dropouts_by_cause"]["daemon_outage"] == sum(report["dropouts_by_cause"].values()) == 2 * 22
     assert 4e9 < worst(report, "outside_synced_ns") < 6e9
+
+
+@pytest.mark.parametrize("name", ["standby"])
+def test_beside_a_standby_only_the_loss_of_both_costs_a_dropout(report):
+    for guest in report["guests"]:
+        [dropout] = guest["dropout_list"]
+        assert dropout["cause"] == "daemon_outage" and 14 < dropout["at"] < dropout["until"] < 17.5
+        assert guest["translations"]["lapsed"] > 0 and guest["translations"]["last_lapse"] > 14
+
+
+@pytest.mark.parametrize("name", ["standby/one-at-a-time", "standby/on-tai"])
+def test_no_stamp_loses_its_tai_while_one_of_the_two_serves(report):
+    assert report["promises"]["translation_honest"]["checked"] > 0
+    assert worst(report, "lapsed_translations") == 0
 
 
 @pytest.mark.parametrize("name", ["assumptions/no-marker"])

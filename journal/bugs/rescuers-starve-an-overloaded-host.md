@@ -1,0 +1,26 @@
+# On an overloaded host, the agents' rescuers starved every guest for good
+
+**Found by** a stress test with 1,280 idle guests on two cores. They were processes with own oscillators, and had the right to a real-time priority.
+
+**Promise.** An overloaded host gets fewer rounds, not more.
+
+**How it showed.** No guest was SYNCED, and none came back. The rescuers took nearly all of both cores, at priority 99, and so outranked the daemon too. Every bound was true.
+
+**Cause.** A rescuer takes any late thread for one that a controller starves. Nothing limited the sum over the guests, so the rescuers starved one another's agents, and then tried again at once.
+
+**Fix.** A turn above any controller can fail to get the timing thread its core only if other rescues fill that. After two such turns in a row, the rescuer rests for 1 s after each rescue.
+That ends when a turn is needed and works, which shows a controller, or after a minute in which the agent has kept time.
+
+We did not size the rest by the number of guests. A daemon that is confined to a few cores makes a host look crowded, and a guest with a core and a controller of its own would then have lost its rescues.
+
+| 1,280 on 2 cores, after a real-time task has held both for 2 s | guests SYNCED at the last look | the rescuers' share of the cores, % |
+|---|---|---|
+| before, three runs | 0, 0, 0 | 91, 81, 95 |
+| **the fix,** in turn with those | 218, 392, 104 | 14, 20, 18 |
+| the rest ends after one second of keeping time, one run | 240 | 16 |
+| no rescuers, one run | 896 | 0 |
+
+**What is left.** Such a host no longer stays without a SYNCED guest, but it does far better with `rescue_priority = 0`. Our guess is that the rescuers which have never failed still fill the cores, up to the point at which they would.
+That breaks the promised 3 s, and is listed with [the crowd that boots late](crowd-boots-late.md).
+
+**Tests.** `RescuePolicy.GivesWayOnceOtherRescuesHaveFilledTheCore`, and the two beside it for when it must not. No test runs the real crowd, which holds up the whole machine.

@@ -1,0 +1,51 @@
+// Works out which SYNCED time the exchanges have confirmed, since an audit calls no other good. No I/O and no
+// clock.
+//
+// An exchange sees only the sum of the counter's drift and of any jump since the exchange before. The bound
+// grows in between, so a sum that fits the grown bound may still hold an early jump, which made the readings
+// just after it wrong. An exchange therefore confirms the time since the one before only if it also fits the
+// bound at the start of that time.
+#pragma once
+
+#include <optional>
+
+#include "clock/page/clock_model.h"
+#include "protocol/records/guest_report.h"
+
+namespace cotime::guest {
+
+class Confirmation {
+ public:
+  // `earlier` is the last agent's report or an empty one, and `model` is what that agent left.
+  Confirmation(const records::GuestReport& earlier, const clock::ClockModel& model, HostTime doubted_until);
+
+  // The report's newest dropout has just begun. The time since the last exchange is unconfirmed so far.
+  void note_dropout(records::GuestReport& report) const;
+  // That dropout ended the SYNCED of `line`, which the next exchange can still judge.
+  void await_exchange(const clock::Line& line) { before_dropout_ = line; }
+
+  // The counter or the reference may rightly have jumped, so no later exchange says anything of earlier time.
+  void note_disruption();
+
+  // The report's paired exchange is new, and readers have `next` after it.
+  void note_exchange(records::GuestReport& report, const clock::ClockModel& next, bool after_silence);
+
+  // The clock has gone over to a timescale whose times are later by `step`.
+  void shift(Nanos step);
+
+  // See records::ClockNotes.
+  [[nodiscard]] HostTime doubted_until() const { return doubted_until_; }
+
+ private:
+  struct Start {
+    clock::Line line;
+    Nanos bound{};
+  };
+
+  HostTime last_exchange_{};                   // The last conclusive one.
+  std::optional<Start> start_;                 // The clock after that exchange, if it was SYNCED.
+  std::optional<clock::Line> before_dropout_;  // If one has begun since.
+  HostTime doubted_until_;
+};
+
+}  // namespace cotime::guest

@@ -1,0 +1,45 @@
+// The agent's watch on its own TSC: whether its kernel still trusts it, whether the guest suspends itself,
+// and whether one vCPU's TSC may have parted from the others'.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "agent/options.h"
+#include "agent/vouching.h"
+#include "common/platform/machine_watch.h"
+#include "protocol/records/host_status.h"
+
+namespace cotime::guest {
+
+// Readers may have a page that has been deleted, but the agent's lock shows that there was one.
+[[nodiscard]] bool has_had_agent(const Options& options);
+
+[[nodiscard]] std::filesystem::path suspend_notice(const Options& options);
+
+// Runs a hook for the agent of these options. The `settings` may have been edited since an agent read them,
+// so it also runs for any such agent that has other paths. Prints what failed, and returns an exit code.
+[[nodiscard]] int for_each_agent(const Options& options, const std::filesystem::path& settings,
+                                 const std::function<void(const Options&)>& hook);
+
+// For the sleep hook. Returns once readers are unbounded, and will stay so until the suspend is over.
+void before_suspend(const Options& options);
+
+// For udev, before a new vCPU is brought online, and after a register was written. If a TSC may have moved,
+// it returns once readers are unbounded.
+void check_vcpus(const Options& options);
+
+class CounterWatch {
+ public:
+  explicit CounterWatch(const Options& options);
+
+  // Raises the marker after a suspend, unless `host_status` is null because the region's device is gone.
+  [[nodiscard]] OwnCounter look(records::HostStatus* host_status);
+
+ private:
+  platform::MachineWatch machine_;
+  bool in_vm_;
+  OwnCounter counter_;
+};
+
+}  // namespace cotime::guest

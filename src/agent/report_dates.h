@@ -1,0 +1,71 @@
+// Keeps the dates of the report's dropouts and wrong stretch right when the reference steps, or the clock
+// goes over to another timescale. UTC is all that two timescales have in common, so it carries the dates from
+// one to the next. No I/O and no clock.
+#pragma once
+
+#include <optional>
+
+#include "protocol/records/guest_report.h"
+
+namespace cotime::guest {
+
+class ReportDates {
+ public:
+  // The host's UTC less its reference.
+  struct UtcOffset {
+    std::uint64_t timescale = 0;
+    Nanos offset{};
+
+    friend bool operator==(const UtcOffset&, const UtcOffset&) = default;
+  };
+
+  // The start of a dropout across which the reference may have stepped.
+  struct BeforeAlarm {
+    RawTime counter{};
+    UtcOffset utc;
+
+    friend bool operator==(const BeforeAlarm&, const BeforeAlarm&) = default;
+  };
+
+  // What the next agent needs to go on.
+  struct Saved {
+    std::uint64_t agent_id = 0;
+    UtcOffset utc;  // Zeros stand for none.
+    Nanos moved_since_utc{};
+    BeforeAlarm before_alarm;
+
+    friend bool operator==(const Saved&, const Saved&) = default;
+  };
+
+  [[nodiscard]] Saved save(std::uint64_t agent_id) const;
+  void restore(const Saved& saved, bool same_counter);
+
+  [[nodiscard]] const std::optional<UtcOffset>& utc() const { return utc_; }
+  [[nodiscard]] bool awaits_end_of_alarm() const { return before_alarm_.has_value(); }
+
+  // How much later the times are under `utc` than under the last offset.
+  [[nodiscard]] Nanos step_to(const UtcOffset& utc) const { return utc_.value_or(utc).offset - utc.offset; }
+  // Returns how far it has moved all the dates.
+  Nanos note_utc(records::GuestReport& report, const UtcOffset& utc);
+
+  // A dropout began at `counter`, because the reference broke.
+  void note_alarm(RawTime counter);
+  // The counter may have jumped, so it can no longer measure that dropout.
+  void forget_alarm() { before_alarm_.reset(); }
+
+  // Ends the newest dropout if it is open. `ended` and `counter` are the same moment.
+  void end_dropout(records::GuestReport& report, HostTime ended, RawTime counter);
+
+  // The clock has gone over to a timescale whose times are later by `step`.
+  void shift(records::GuestReport& report, Nanos step);
+
+ private:
+  std::optional<UtcOffset> utc_;
+  std::optional<BeforeAlarm> before_alarm_;
+  Nanos moved_since_utc_{};  // By shift().
+};
+
+// A clock that had leapt gave dates that lie ahead once it has been set back.
+void keep_dates_before(records::GuestReport& report, HostTime now);
+
+}  // namespace cotime::guest

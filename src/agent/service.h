@@ -1,0 +1,91 @@
+// The agent's work besides timing: calibration, the event log and the feed to chrony.
+// Services never run on the timing thread, and cannot delay it.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "agent/courtesy.h"
+#include "agent/options.h"
+#include "clock/publish/publisher.h"
+#include "common/base/calibration.h"
+#include "common/base/packet.h"
+#include "common/platform/mapping.h"
+#include "protocol/ptp/sample.h"
+#include "protocol/records/guest_report.h"
+#include "protocol/records/host_info.h"
+#include "servo/rounds/burst.h"
+#include "servo/sync/assumptions.h"
+
+namespace cotime::control {
+struct Commands;
+}
+
+namespace cotime::guest {
+
+struct ExchangeRecord {
+  ptp::Sample sample;
+  Packet delay_req;
+  Packet delay_resp;
+  Packet sync;
+  Packet follow_up;
+};
+
+// What the timing thread hands over after a round.
+struct RoundRecord {
+  void add(const ptp::Sample& sample) { recent[samples++ % recent.size()] = sample; }
+
+  records::GuestReport report;
+  records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
+  clock::Disruption disruption = clock::Disruption::kNone;
+  sync::FailureRecord failures;
+  std::uint64_t samples = 0;           // In all the rounds of this agent.
+  std::array<ptp::Sample, 24> recent;  // The last of them, each at its number modulo the size.
+};
+
+// It outlives the services. Its functions may be called from any thread.
+struct ServiceContext {
+  const Options& options;
+  control::Commands& commands;  // A service adds its own as it starts.
+  // The private region as it is now. Ask again for each use, since it may be replaced.
+  std::function<std::shared_ptr<const platform::Mapping>()> region;
+  // The newest round's report, at most one period old.
+  std::function<records::GuestReport()> report;
+  // The last report of the agent whose page this one took over.
+  std::optional<records::GuestReport> inherited;
+  // Hands a stored calibration to the timing thread.
+  std::function<void(const Calibration&)> adopt;
+  // True until report() takes account of the last one.
+  std::function<bool()> is_adopting = [] { return false; };
+  std::uint64_t boot = 0;  // Names this boot of this guest.
+  // Hands the timing thread what an earlier agent had seen fail.
+  std::function<void(const sync::FailureRecord&)> recall = [](const sync::FailureRecord&) {};
+  // Reads the guest's counter. This one is only for the services' own thread.
+  std::function<RawTime()> counter;
+  std::shared_ptr<Courtesy> courtesy = std::make_shared<Courtesy>();
+};
+
+// A wake-up costs as much as a round, so an idle agent has few. A lost file is still found within a second.
+constexpr Nanos kIdlePeriod = std::chrono::milliseconds{900};
+
+class Service {
+ public:
+  Service() = default;
+  Service(const Service&) = delete;
+  Service& operator=(const Service&) = delete;
+  virtual ~Service() = default;
+
+  // All three run on one thread that the services share: on_round, then tick, then period. They are
+  // shown the first round after each of the agent's looks at its files, and each that has news for the event
+  // log or a new failure. Work that may wait for a disk belongs on a service's own thread.
+  virtual void on_round(const RoundRecord& /*round*/) {}
+  virtual void tick() {}
+  // The longest that it can now wait for its next tick. Ticks may come sooner. With a shorter period
+  // than this one, it also gets ticks between those looks.
+  [[nodiscard]] virtual Nanos period() { return kIdlePeriod; }
+};
+
+}  // namespace cotime::guest

@@ -1,0 +1,22 @@
+#include "common/platform/disk_wait.h"
+
+#include <unistd.h>
+
+#include <utility>
+
+#include "common/platform/procfs.h"
+
+namespace cotime::platform {
+
+DiskWait::DiskWait(Nanos limit) : left_(limit), looked_(std::chrono::steady_clock::now()) {}
+
+void DiskWait::begin() { worker_ = ::gettid(); }
+
+bool DiskWait::has_hung() {
+  const auto before = std::exchange(looked_, std::chrono::steady_clock::now());
+  if (left_ > Nanos{} && worker_ != 0 && !facts_after_name(proc_folder(worker_)).starts_with('R'))
+    left_ -= looked_ - before;
+  return left_ <= Nanos{};
+}
+
+}  // namespace cotime::platform

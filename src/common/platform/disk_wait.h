@@ -1,0 +1,30 @@
+// Tells a disk that hangs from a thread that only gets no core.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <chrono>
+
+#include "common/base/time.h"
+
+namespace cotime::platform {
+
+// For one piece of work.
+class DiskWait {
+ public:
+  explicit DiskWait(Nanos limit = std::chrono::seconds{5});
+
+  // On the thread that does the work.
+  void begin();
+
+  // For one other thread. It adds the time since its last call, unless the worker could be running.
+  [[nodiscard]] bool has_hung();
+
+ private:
+  std::atomic<pid_t> worker_ = 0;
+  Nanos left_;
+  std::chrono::steady_clock::time_point looked_;
+};
+
+}  // namespace cotime::platform

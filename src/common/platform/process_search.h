@@ -1,0 +1,57 @@
+// Looks through every process, though any user can make that slow: by having millions of files open, or by
+// keeping the lock on a process's memory. So other users' processes get a limited time, and each user a
+// thread, so that one cannot hide another's.
+#pragma once
+
+#include <sys/types.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "common/platform/detached.h"
+#include "common/platform/procfs.h"
+
+namespace cotime::platform {
+
+constexpr Nanos kSearchPatience = std::chrono::seconds{1};
+
+template <class Find>
+struct ProcessSearch {
+  std::vector<Find> found;
+  std::map<uid_t, std::vector<pid_t>> unseen;  // Of users who took too long, or had more than `most` finds.
+};
+
+// `look` gives a process's finds. It must own all that it uses.
+template <class Find, class Look>
+[[nodiscard]] ProcessSearch<Find> search_processes(const std::map<uid_t, std::vector<pid_t>>& processes,
+                                                   std::size_t most, const Look& look) {
+  const auto look_at = [look](const std::vector<pid_t>& some) {
+    std::vector<Find> found;
+    for (const pid_t process : some) std::ranges::move(look(process), std::back_inserter(found));
+    return found;
+  };
+  const auto is_trusted = [](uid_t user) { return user == 0 || user == ::geteuid(); };
+  ProcessSearch<Find> search;
+  for (const auto& [user, theirs] : processes) {
+    if (is_trusted(user)) std::ranges::move(look_at(theirs), std::back_inserter(search.found));
+  }
+  std::map<uid_t, std::future<std::vector<Find>>> others;
+  for (const auto& [user, theirs] : processes) {
+    if (!is_trusted(user)) others[user] = run_detached([look_at, some = theirs] { return look_at(some); });
+  }
+  Patience patience{kSearchPatience};
+  for (auto& [user, result] : others) {
+    if (auto found = patience.await(std::move(result)); found && found->size() <= most) {
+      std::ranges::move(*found, std::back_inserter(search.found));
+    } else {
+      search.unseen[user] = processes.at(user);
+    }
+  }
+  return search;
+}
+
+}  // namespace cotime::platform

@@ -1,0 +1,1 @@
+cotime_library(rescue cotime_platform Boost::headers Threads::Threads)

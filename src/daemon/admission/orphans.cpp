@@ -1,0 +1,164 @@
+#include "daemon/admission/orphans.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+#include <utility>
+
+#include "common/platform/detached.h"
+#include "hypervisor/launch_record.h"
+#include "monitor/heartbeat.h"
+#include "monitor/orphan_note.h"
+#include "protocol/regions/regions.h"
+#include "protocol/transport/identity.h"
+#include "protocol/transport/layout.h"
+
+namespace cotime::host {
+namespace {
+
+// One may have been under way.
+constexpr int kReportsOfAnOrphan = 2;
+// Several rounds at the slowest rate. The mapping keeps the deleted file's memory until then.
+constexpr std::chrono::seconds kSilenceOfAStoppedGuest{5};
+// A command such as `status` has a region for a moment too.
+constexpr std::chrono::seconds kLongestVisit{1};
+// A launch that gets no region changes nothing in the folder.
+constexpr std::chrono::seconds kLookAtLaunches{5};
+
+std::uint64_t report_in(const GuestView& view) {
+  return view.region->as<transport::GuestRegion>().report.checksum();
+}
+
+std::set<std::string> names_of(const std::vector<GuestView>& views) {
+  std::set<std::string> names;
+  for (const GuestView& view : views) names.insert(view.name);
+  return names;
+}
+
+std::future<regions::Strays> start_search(const std::filesystem::path& regions) {
+  return platform::run_detached(
+      [regions] {
+        try {
+          return regions::find_strays(regions, regions::Record::kMend);
+        } catch (const std::runtime_error&) {
+          return regions::Strays{.may_be_more = true};
+        }
+      },
+      false);
+}
+
+// It stands for a region that is out of reach, and shows no agent.
+std::shared_ptr<const platform::Mapping> blank_region() try {
+  return std::make_shared<const platform::Mapping>("/dev/zero", platform::Access::kRead,
+                                                   sizeof(transport::GuestRegion));
+} catch (const std::runtime_error&) {
+  return nullptr;
+}
+
+}  // namespace
+
+bool Orphans::Departed::runs_on() const { return unended || stranded || reports == kReportsOfAnOrphan; }
+
+// The first look at the guests should already know the answer.
+Orphans::Orphans(std::filesystem::path regions, const std::filesystem::path& state)
+    : regions_(std::move(regions)),
+      search_(start_search(regions_)),
+      reading_folders_(
+          platform::run_detached([state, regions = regions_] { return swap_folder_list(state, regions); })) {
+  static_cast<void>(platform::is_ready(search_, kLongestVisit / 2));
+  // A new folder of regions raises this doubt, which only the disk can explain.
+  if (doubts_the_record_) static_cast<void>(platform::is_ready(reading_folders_, kLongestVisit / 2));
+}
+
+// True if there is a new answer.
+bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
+  if (platform::is_ready(reading_folders_)) {
+    earlier_folders_ = reading_folders_.get();
+    next_look_ = now;
+  }
+  const bool is_over = platform::is_ready(search_);
+  if (is_over) {
+    strays_ = search_.get();
+    if (strays_.saw_everything) doubts_the_record_ = false;
+    next_search_ = now + kLookAtLaunches;
+    if (doubts_the_record_ && !strays_.may_be_more && strays_.guests.empty() &&
+        regions::may_have_lost_a_vm(regions_))
+      spdlog::warn(
+          "a VM may have lost its region unseen; the host's audit is unknown until root's `mark --all`");
+  }
+  if (!search_.valid() && now >= next_search_ && (strays_.may_be_more || !strays_.guests.empty()))
+    search_ = start_search(regions_);
+  return is_over;
+}
+
+bool Orphans::may_have_more() const {
+  const std::scoped_lock lock(mutex_);
+  return strays_.may_be_more || doubts_the_record_;
+}
+
+void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refused,
+                     const std::set<std::string>& stranded) {
+  const auto now = std::chrono::steady_clock::now();
+  const std::set<std::string> names = names_of(present);
+  if (present.empty() && !refused.empty()) monitor::note_all_refused(regions_);
+  const std::scoped_lock lock(mutex_);
+  const auto depart = [&](GuestView view) {
+    view.deleted = true;
+    departed_.push_back({.view = view, .report = report_in(view), .heard = now});
+  };
+  for (const GuestView& view : std::exchange(present_, std::move(present))) {
+    if (!names.contains(view.name)) depart(view);
+  }
+  const bool has_searched = follow_search(now);
+  const std::uint64_t launches = platform::imprint_of(platform::facts_of(vm::Places{}.running()));
+  if (std::exchange(launches_, launches) == launches && now < next_look_ && departed_.empty() &&
+      refused.empty() && !has_searched)
+    return;
+  next_look_ = now + kLookAtLaunches;
+  doubts_the_record_ = doubts_the_record_ && regions::may_have_lost_a_vm(regions_);
+
+  std::set<std::string> unended = vm::launched_without_region(regions_);
+  unended.insert(strays_.guests.begin(), strays_.guests.end());
+  unended.merge(refused);
+  std::ranges::set_difference(guests_left_in(earlier_folders_), names, std::inserter(unended, unended.end()));
+  for (Departed& guest : departed_) {
+    guest.unended = unended.erase(guest.view.name) > 0;
+    guest.held = stranded.contains(guest.view.name);
+    guest.stranded = guest.held && now - guest.left > kLongestVisit;
+    if (const std::uint64_t report = report_in(guest.view); std::exchange(guest.report, report) != report) {
+      guest.reports = std::min(guest.reports + 1, kReportsOfAnOrphan);
+      guest.heard = now;
+    }
+  }
+  for (const std::string& name : unended) {
+    if (const auto blank = blank_region()) {
+      depart({name, transport::identity_of(name), blank});
+      departed_.back().unended = true;
+    }
+  }
+  std::erase_if(departed_, [&](const Departed& guest) {
+    const bool has_stopped = guest.report == 0 || now - guest.heard > kSilenceOfAStoppedGuest;
+    return names.contains(guest.view.name) || (has_stopped && !guest.unended && !guest.held);
+  });
+  std::set<std::string> orphans;
+  for (const Departed& guest : departed_) {
+    if (guest.runs_on()) orphans.insert(guest.view.name);
+  }
+  if (strays_.may_be_more) orphans.insert("?");
+  if (orphans != noted_ && monitor::note_orphans(regions_, orphans)) noted_ = orphans;
+}
+
+std::vector<GuestView> Orphans::added_to(std::vector<GuestView> present) const {
+  const std::set<std::string> names = names_of(present);
+  const std::scoped_lock lock(mutex_);
+  for (const Departed& guest : departed_) {
+    // Nothing is said of a deletion that may yet prove to be a shutdown.
+    if ((guest.runs_on() || guest.held) && !names.contains(guest.view.name))
+      present.emplace_back(guest.view).deleted = guest.runs_on();
+  }
+  return present;
+}
+
+}  // namespace cotime::host

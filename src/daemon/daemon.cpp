@@ -1,0 +1,202 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/base/kernel_clocks.h"
+#include "common/platform/lost_pages.h"
+#include "common/platform/machine.h"
+#include "common/platform/memory_lock.h"
+#include "common/platform/placement.h"
+#include "common/platform/scheduling.h"
+#include "common/platform/stable_counter.h"
+#include "common/platform/stop_signal.h"
+#include "common/platform/supervisor.h"
+#include "common/rescue/mover.h"
+#include "daemon/admission/consent_watch.h"
+#include "daemon/admission/orphans.h"
+#include "daemon/admission/region_folder.h"
+#include "daemon/calibration_replica.h"
+#include "daemon/event_log.h"
+#include "daemon/metrics/metrics.h"
+#include "daemon/reference/lookout.h"
+#include "daemon/reference/sleep_hook.h"
+#include "daemon/serve/crowd.h"
+#include "daemon/serve/head_start.h"
+#include "daemon/serve/responders.h"
+#include "daemon/service.h"
+#include "daemon/standby/briefer.h"
+#include "monitor/shortfalls.h"
+#include "monitor/trouble.h"
+#include "protocol/regions/ownership.h"
+#include "protocol/transport/identity.h"
+#include "servo/rounds/timetable.h"
+#include "storage/events/roll.h"
+
+namespace cotime::host {
+namespace {
+
+using records::ReferenceState;
+
+// After trouble, nothing is served until this thread has looked twice.
+constexpr Nanos kTroubledTickPeriod = std::chrono::milliseconds{50};
+
+std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
+  std::vector<std::unique_ptr<Service>> services;
+  services.push_back(start_calibration_replica(context));
+  services.push_back(start_consent_watch(context));
+  services.push_back(start_event_log(context));
+  services.push_back(start_metrics(context));
+  return services;
+}
+
+// Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
+void announce(const PortTable& port_table, records::HostInfo info, HostTime now,
+              std::uint64_t admitted_after = 0) {
+  regions::restore_header<transport::RingRegion>(port_table.ring->as<transport::RingRegion>().header);
+  info.least_period = rounds::least_period(crowd_of(port_table, now));
+  for (const Member& member : port_table.admitted_after(admitted_after)) {
+    info.guest_id = member.guest_id;
+    info.port = member.port;
+    info.phase = rounds::phase_of(member.port);
+    regions::restore_header<transport::GuestRegion>(member.region().header);
+    member.region().reserved.store(0, std::memory_order_relaxed);
+    // Its bound was proved under the old limit, and it may have no agent to withdraw that. In a trouble
+    // it has none.
+    if (const auto before = member.region().host.read();
+        before && before->steering_limit_ppm < info.steering_limit_ppm &&
+        info.reference == ReferenceState::kFine)
+      member.region().host_status.raise_warning();
+    member.region().host.write(info);
+  }
+}
+
+// True if the guests may have changed. Those already admitted are served on, whatever happens to the folder.
+bool follow_folder(RegionFolder& folder, Responders& responders, monitor::Trouble& trouble) {
+  // A refresh that failed may have done a part of its work.
+  bool changed = trouble.stands();
+  const auto refresh = [&] {
+    changed |= folder.refresh();
+    if (changed) responders.adopt(folder.port_table());
+  };
+  return trouble.attempt(refresh) && changed;
+}
+
+// If the lock is deleted while this daemon is held up, another can start.
+void require_no_rival(const std::filesystem::path& regions) {
+  if (const auto owner = regions::daemon_of(regions); owner && *owner != ::getpid())
+    throw std::runtime_error(fmt::format("another cotime-host, pid {}, owns {}", *owner, regions.string()));
+}
+
+std::vector<GuestView> views_of(const PortTable& port_table) {
+  std::vector<GuestView> views;
+  views.reserve(port_table.members.size());
+  for (const Member& member : port_table.members)
+    views.push_back({member.name, member.guest_id, member.mapping});
+  return views;
+}
+
+records::Dated time_if_fine(const Reference& reference, Responders& responders) {
+  const records::Dated now{reference.timescale(), reference.now()};
+  return responders.report().reference == ReferenceState::kFine && ns(now.time) >= 0 ? now : records::Dated{};
+}
+
+}  // namespace
+
+void run_daemon(const Options& options) {
+  const platform::StopSignal stop;
+  const platform::IsolatedCores isolated;
+  if (!isolated.leave()) spdlog::warn("every CPU that the daemon may use is isolated, so it runs on those");
+  // A responder with a core of its own needs no priority.
+  HeadStart head_start(options.cpu >= 0 ? 0 : options.rescue_priority);
+  platform::Descriptor watch = RegionFolder::new_watch();
+  const auto mover = rescue::start_mover(watch, head_start.granted() > 0);
+  platform::survive_lost_pages();
+  const FoundAtStart found{events::unchanged_since(options.regions), read_clock(CLOCK_BOOTTIME)};
+  if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
+  platform::require_stable_counter();
+  Reference reference(options.reference);
+  auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
+  RegionFolder folder(options.regions, faults, std::move(watch));
+
+  records::HostInfo info{
+      .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
+      .boot_id = transport::identity_of(platform::boot_id()),
+      .cores_to_spin_on =
+          rounds::cores_to_spin_on(platform::inherited_cores().size(), head_start.granted() > 0),
+      .may_change_epoch = static_cast<std::uint8_t>(options.may_change_epoch)};
+  Lookout lookout(options, reference, info.host_id);
+  lookout.look(info, folder.port_table());
+  folder.note_reference(info.timescale, reference.code());
+
+  // Time is served first: after a crash, the guests' bounds are growing.
+  info.demand = demand_of(folder.port_table(), reference.now());
+  announce(folder.port_table(), info, reference.now());
+  const auto answers = std::make_shared<SourceAnswers>();
+  Responders responders(options, head_start.granted(), reference, folder.port_table(), faults, answers);
+  head_start.end();
+  Briefer briefer(options, reference, folder);
+  keep_asking(SourceAddresses::of(options.time_source), answers);
+
+  Orphans orphans(options.regions, options.state);
+  orphans.follow(views_of(folder.port_table()), folder.refused(), folder.stranded());
+  const ServiceContext context{
+      .options = options,
+      .guests = [&] { return views_of(*responders.port_table()); },
+      .monitored = [&] { return orphans.added_to(views_of(*responders.port_table())); },
+      .report = [&] { return responders.report(); },
+      .translation = [&] { return responders.system_clock().translation(); },
+      .utc_dropouts = [&] { return responders.system_clock().utc_dropouts(); },
+      .found = found,
+      .may_have_more = [&] { return orphans.may_have_more(); },
+      .reference = [&] { return time_if_fine(reference, responders); }};
+  const auto services = start_services(context);
+  platform::MemoryLock memory_lock;
+  memory_lock.renew();  // It may be slow, so it comes before systemd's watchdog begins.
+  monitor::log_shortfalls();
+  spdlog::info("serving {} in {}", options.reference, options.regions.string());
+  platform::notify_supervisor("READY=1");
+
+  monitor::Trouble folder_trouble{Shortfall::kRegions};
+  const auto period = [&info, longest = platform::supervisor_period().value_or(kTickPeriod)] {
+    return std::min(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod, longest);
+  };
+  for (Nanos due = read_clock(CLOCK_MONOTONIC) + period(); !lookout.wait(stop, due, folder.changes());) {
+    const std::uint64_t admissions = folder.admissions();
+    if (follow_folder(folder, responders, folder_trouble)) {
+      briefer.follow(folder);
+      for (const auto& service : services) service->guests_changed();
+    }
+    if (folder_trouble.stands()) require_no_rival(options.regions);
+    orphans.follow(views_of(*responders.port_table()), folder.refused(), folder.stranded());
+    // A tick visits every region, which a guest that comes or goes need not wait for, nor cause.
+    if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !lookout.stirred()) {
+      lookout.welcome(responders.port_table()->admitted_after(admissions));
+      announce(*responders.port_table(), info, reference.now(), admissions);
+      continue;
+    }
+    static_cast<void>(isolated.leave());  // A rewritten cpuset resets every thread's cores.
+    const bool alive = responders.supervise();
+    const ReferenceState state = responders.report().reference;
+    if (info.reference != state) log_reference(state);
+    info.reference = state;
+    lookout.hear(*answers);
+    lookout.look(info, *responders.port_table(), folder.only_guests_changed());
+    briefer.tick();
+    folder.note_reference(info.timescale, reference.code());
+    for (const auto& service : services) service->tick();
+    memory_lock.renew();
+    monitor::log_shortfalls();
+    info.shortfalls = shortfall_bits();
+    info.demand = demand_of(*responders.port_table(), reference.now());
+    ++info.serial;
+    announce(*responders.port_table(), info, reference.now());
+    ++reference.news().looks;
+    if (alive) platform::send_sign_of_life();
+    due = read_clock(CLOCK_MONOTONIC) + period();
+  }
+}
+
+}  // namespace cotime::host

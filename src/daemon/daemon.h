@@ -1,0 +1,11 @@
+// cotime-host, put together.
+#pragma once
+
+#include "daemon/options.h"
+
+namespace cotime::host {
+
+// Serves until SIGTERM or SIGINT.
+void run_daemon(const Options& options);
+
+}  // namespace cotime::host

@@ -1,0 +1,37 @@
+// Lends the daemon's main thread the least real-time priority while it is overdue.
+//
+// That thread admits guests, moves starved responders and answers the supervisor. A crowd that waits to be
+// admitted can starve it, and the kernel may wake it under a real-time task while another core is free. The
+// loan puts it ahead of the first, and makes the kernel move it away from the second.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+
+#include "common/base/time.h"
+
+namespace cotime::host {
+
+class Loan {
+ public:
+  // Construct it on the main thread. Unless `permitted`, it does nothing.
+  Loan(bool permitted, HostTime now);
+
+  // For the main thread, in each pass of its loop.
+  void note_pass(HostTime now);
+
+  // For the responders, every few milliseconds. It waits for nobody.
+  void tend(HostTime now);
+
+ private:
+  void set(int priority) const;
+
+  bool permitted_;
+  pid_t thread_;
+  std::atomic<HostTime> passed_;
+  std::atomic<HostTime> lent_at_{};
+  std::atomic<bool> lent_ = false;
+};
+
+}  // namespace cotime::host

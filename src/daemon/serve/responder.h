@@ -1,0 +1,112 @@
+// A timing thread of the daemon or its standby. Any of them may answer any guest, publish the time and check
+// the reference. None waits for another, so one that is preempted, hung or on a guest's own core is made up
+// for by the rest. It does not allocate, lock, log or touch a disk.
+//
+// The standby's only check the reference until the daemon is late. Both may then serve at once, which is
+// harmless.
+#pragma once
+
+#include <atomic>
+#include <stop_token>
+
+#include "common/base/handoff.h"
+#include "daemon/options.h"
+#include "daemon/reference/reference_watch.h"
+#include "daemon/serve/loan.h"
+#include "daemon/serve/precedence.h"
+#include "daemon/serve/server.h"
+#include "daemon/utc/system_clock_watch.h"
+#include "protocol/transport/latest.h"
+
+namespace cotime::host {
+
+// What the responders share.
+struct Crew {
+  struct alignas(128) Post {
+    std::atomic<HostTime>
+        listened;                 // Renewed every few microseconds while it listens, so it lapses by itself.
+    std::atomic<HostTime> wakes;  // While it sleeps.
+    std::atomic<int> core;        // Of its last turn.
+    alignas(64) Precedence precedence;
+  };
+
+  const Options& options;
+  const Reference& reference;
+  SystemClockWatch system_clock;
+  Loan loan;
+  records::Duty& duty = reference.news().notes->duty;
+  ReferenceStanding& standing = duty.standing;
+  RequestClaims taken;
+  std::array<Post, kResponders> posts;
+  std::atomic<HostTime> published;   // The end of the last tick in which the time was.
+  std::atomic<HostTime> relief_due;  // When the listener's turn ends, until another undertakes to come then.
+  std::atomic<bool> sweep_owed;      // Of every lane, once in each tick.
+  std::atomic<HostTime>
+      kept_apart;  // When a guest last went unserved, and even a raised responder had to wait.
+  std::atomic<HostTime> out_of_reach;  // When one last stayed so, in spite of the calls.
+};
+
+// Whether the guest's rounds have found no responder for at least `time`.
+[[nodiscard]] bool goes_unserved(const transport::GuestRegion& region, HostTime now, Nanos time);
+
+class Responder {
+ public:
+  // `priority` is the highest that it may take: see Precedence.
+  Responder(Crew& crew, std::size_t number, int priority, std::shared_ptr<const PortTable> port_table,
+            platform::FaultPoints& faults);
+
+  void run(const std::stop_token& stop);
+
+  // For other threads.
+  [[nodiscard]] Handoff<PortTable>& port_tables() { return port_tables_; }
+  [[nodiscard]] DaemonReport report() { return report_.read(); }
+  [[nodiscard]] std::uint64_t heartbeats() const { return heartbeats_.load(std::memory_order_relaxed); }
+
+ private:
+  struct Wait;
+
+  [[nodiscard]] HostTime take_turn(HostTime now, const Wait& wait, const std::stop_token& stop);
+  [[nodiscard]] Crew::Post* next_raised() const;
+  [[nodiscard]] bool core_is_taken();
+  [[nodiscard]] bool work(HostTime& now);
+  void answer_call(HostTime now);
+  [[nodiscard]] HostTime attend(const std::stop_token& stop);
+  void heed(HostTime now, const Wait& wait);
+  [[nodiscard]] bool keep_house();
+  [[nodiscard]] bool is_standby() const { return crew_.options.role == Role::kStandby; }
+  [[nodiscard]] bool is_dismissed() const;
+  void follow_duty(HostTime now);
+  [[nodiscard]] HostTime next_look() const;
+  void raise_alarms(ReferenceStanding::Word standing);
+  void note_kept();
+  void publish(HostTime now, ReferenceStanding::Word vouched);
+  [[nodiscard]] bool listen(Nanos at_least);
+  [[nodiscard]] bool has_finished(HostTime now);
+  [[nodiscard]] bool one_listens(std::size_t among_first, HostTime now) const;
+  rounds::Schedule expect(HostTime now, bool listens);
+  [[nodiscard]] HostTime stand_by(HostTime now, const rounds::Schedule& schedule);
+  [[nodiscard]] HostTime next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const;
+
+  Crew& crew_;
+  std::size_t number_;
+  Handoff<PortTable> port_tables_;
+  const PortTable* port_table_ = nullptr;
+  ReferenceWatch watch_;
+  Server server_;
+  int priority_;
+  Precedence& precedence_;
+  HostTime started_ = crew_.reference.now();
+  HostTime guests_asked_{};  // Whether they go unserved.
+  HostTime house_kept_{};
+  HostTime last_fine_{};
+  bool on_duty_ = !is_standby();
+  Nanos latency_{};          // See rounds::Schedule.
+  int raised_turns_ = 0;     // The recent ones, since it last rose.
+  double kept_waiting_ = 0;  // The share of them for which it was.
+  rounds::Linger linger_;
+  Nanos longest_linger_{};
+  transport::Latest<DaemonReport> report_;
+  std::atomic<std::uint64_t> heartbeats_ = 0;
+};
+
+}  // namespace cotime::host

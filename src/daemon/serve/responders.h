@@ -1,0 +1,56 @@
+// A process's responders, as its other threads see them. They run from its construction to its destruction.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "daemon/serve/responder.h"
+
+namespace cotime::host {
+
+class Responders {
+ public:
+  // `priority` is the highest that they may take.
+  Responders(const Options& options, int priority, const Reference& reference, const PortTable& port_table,
+             platform::FaultPoints& faults, const std::shared_ptr<SourceAnswers>& answers);
+  Responders(const Responders&) = delete;
+  Responders& operator=(const Responders&) = delete;
+  ~Responders();
+
+  // For the main thread.
+  void adopt(const PortTable& port_table);
+  // False if none has run since the last call, or one has hung.
+  [[nodiscard]] bool supervise();
+
+  // For any thread.
+  [[nodiscard]] std::shared_ptr<const PortTable> port_table() {
+    return responders_[0]->port_tables().latest();
+  }
+  [[nodiscard]] DaemonReport report();
+  [[nodiscard]] const SystemClockWatch& system_clock() const { return crew_.system_clock; }
+
+ private:
+  using Steady = std::chrono::steady_clock;
+
+  struct Progress {
+    std::uint64_t beats = 0;
+    Steady::time_point moved = Steady::now();
+    Steady::time_point roams_until;
+    int idle_looks = 0;  // Since it last moved.
+  };
+
+  void place();
+  [[nodiscard]] bool are_alive() const;
+
+  int priority_;  // The highest that they may take.
+  Crew crew_;
+  std::uint64_t earlier_alarms_;  // Than this process knows of.
+  std::vector<std::unique_ptr<Responder>> responders_;
+  std::array<Progress, kResponders> progress_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace cotime::host

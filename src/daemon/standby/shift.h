@@ -1,0 +1,55 @@
+// The standby's work on one set of the daemon's terms: responders of its own, and a watch on the machine.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "common/platform/machine_watch.h"
+#include "daemon/serve/responders.h"
+#include "daemon/standby/daemon_link.h"
+
+namespace cotime::host {
+
+class Shift {
+ public:
+  // `priority` is the highest that the responders may take.
+  Shift(Options options, int priority, const Briefing& briefing, platform::FaultPoints& faults,
+        const std::shared_ptr<SourceAnswers>& answers);
+
+  [[nodiscard]] bool has_terms_of(const Briefing& briefing) const {
+    return briefing.terms.word == reference_.news().terms;
+  }
+  void adopt(const std::vector<BriefedGuest>& guests);
+
+  // True once a daemon has begun to serve on other terms, or with other notes.
+  [[nodiscard]] bool is_over() const;
+
+  // Does what the daemon's main thread must do for bounds to stay true, and decides nothing.
+  void look();
+  [[nodiscard]] Responders& responders() { return *responders_; }
+
+ private:
+  [[nodiscard]] PortTable port_table();
+  void follow_removals();
+  void look_at_machine();
+  void answer_inquiries() const;
+
+  Options options_;
+  platform::FaultPoints& faults_;
+  Reference reference_;
+  // The notes are not mapped through the lock's descriptor, since a mapping would keep the lock. A dead
+  // process's mappings last for as long as a program such as ps is looking at them.
+  platform::Descriptor notes_file_;
+  platform::Descriptor lock_;
+  platform::MachineWatch machine_;
+  std::uint32_t troubles_seen_ = 0;  // Before the last look at the machine.
+  records::ReferenceState logged_ = records::ReferenceState::kFine;
+  std::uint64_t lost_pages_ = 0;
+  std::shared_ptr<const platform::Mapping> ring_;
+  std::vector<BriefedGuest> guests_;
+  std::set<std::uint64_t> removed_;  // The serials of those whose regions have left the folder.
+  std::optional<Responders> responders_;
+};
+
+}  // namespace cotime::host

@@ -1,0 +1,277 @@
+#include "daemon/utc/system_clock_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "daemon/reference/reference.h"
+
+namespace cotime::host {
+namespace {
+
+using namespace std::chrono_literals;
+using records::SteeringLimit;
+
+// Twice what spread-spectrum clocking calls for. A faster rate is a slew, which must end, so it keeps no
+// limit.
+constexpr double kSteadiestPpm = 10'000;
+
+constexpr Nanos kLongestHoldDown = 1h;
+
+constexpr Nanos kLongestKernelTick = 10ms;
+
+Nanos rounded_up(double nanoseconds) { return Nanos{static_cast<std::int64_t>(std::ceil(nanoseconds))}; }
+
+bool ends_a_month(std::chrono::sys_days midnight) {
+  return std::chrono::year_month_day{midnight}.day() == std::chrono::day{1};
+}
+
+}  // namespace
+
+records::Calendar calendar_of(const platform::SystemClock::Discipline& discipline) {
+  const timex& values = discipline.values;
+  records::Calendar calendar;
+  if (discipline.state < 0) return calendar;
+  calendar.tai_offset = std::chrono::seconds{values.tai};
+
+  // The flag stays up after the leap, until the time daemon lowers it. The state tells the two apart, but an
+  // unsynchronized kernel hides its state.
+  const std::chrono::sys_seconds now{std::chrono::seconds{values.time.tv_sec}};
+  const auto midnight = std::chrono::floor<std::chrono::days>(now) + std::chrono::days{1};
+  const bool over = discipline.state == TIME_OOP || discipline.state == TIME_WAIT ||
+                    (discipline.state == TIME_ERROR && !ends_a_month(midnight));
+  if ((values.status & (STA_INS | STA_DEL)) != 0 && !over) {
+    calendar.leap = (values.status & STA_INS) != 0 ? 1s : -1s;
+    calendar.leap_at = midnight.time_since_epoch();
+  }
+  return calendar;
+}
+
+// The flag may be lowered within the repeated second, which an unsynchronized kernel then hides.
+bool may_leap_today(const platform::SystemClock::Discipline& discipline) {
+  const std::chrono::sys_seconds now{std::chrono::seconds{discipline.values.time.tv_sec}};
+  if ((discipline.values.status & (STA_INS | STA_DEL)) != 0) return true;
+  if (discipline.state != TIME_ERROR) return discipline.state != TIME_OK;
+  return ends_a_month(std::chrono::floor<std::chrono::days>(now) + std::chrono::days{1});
+}
+
+SystemClockModel::SystemClockModel(std::optional<double> steering_limit_ppm)
+    : limit_ppm_(steering_limit_ppm) {
+  translation_.limit = limit_ppm_ ? SteeringLimit::kInForce : SteeringLimit::kNone;
+  translation_.steering_limit_ppm = limit_ppm_.value_or(0);
+}
+
+void SystemClockModel::inherit(const records::Translation& last, platform::SystemClock::Setting setting) {
+  translation_.steps = last.steps;
+  translation_.breaches = last.breaches;
+  leap_in_doubt_ = (last.segment.flags & records::Segment::kLeapInDoubt) != 0;
+  setting_ = setting;
+}
+
+void SystemClockModel::note(platform::SystemClock::Setting setting) {
+  // Such a reading was held up, and its offset of TAI may be wrong.
+  if (setting.most - setting.least > kLookPeriod) return;
+  const auto agrees = [&](Nanos leap) {
+    return std::max(setting.least + leap - setting_->most, setting_->least - setting.most - leap).count() <=
+           std::lround(2 * kResolutionNs);
+  };
+  // A leap second moves UTC alone, and a correction of the offset moves TAI alone.
+  just_set_ = setting_ && !agrees(0s) && !agrees(setting.tai_offset - setting_->tai_offset);
+  translation_.steps += just_set_ ? 1 : 0;
+  leap_in_doubt_ |= just_set_;
+  setting_ = setting;
+}
+
+bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::uint64_t timescale) {
+  records::Segment& segment = translation_.segment;
+  const Nanos half = (look.after - look.before) / 2;
+  const HostTime at = look.before + half;
+  if (segment.timescale != timescale || (last_ && at <= last_->at)) last_.reset();
+  // A new region has no history, so the stretch that comes twice must be remembered here as well.
+  if (segment.timescale != timescale) {
+    passed_twice_ = set_back_ > 0ns ? at + std::exchange(set_back_, {}) : HostTime{};
+  } else if (at < segment.until) {
+    passed_twice_ = std::max(passed_twice_, segment.until + records::kLongestUnwatched);
+  }
+  segment.timescale = timescale;
+  translation_.standing = kernel.standing;
+
+  if (may_be_either_side_of_a_leap(look, kernel)) return false;
+  const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
+  const std::uint64_t doubt = doubt_of_leap(look);
+  const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
+  const OffsetAt point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
+  const bool first = !last_;
+
+  bool joined = false;
+  const double hidden = first ? 0 : hidden_step(point);
+  if (first) {
+    restart_proof(point);
+  } else {
+    const Nanos gap = at - last_->at;
+    const bool relied_on = limit_in_force();
+    const bool stepped = std::abs(real(point.offset - last_->offset)) >
+                         kKernelSteering * real(gap) + point.error + last_->error;
+    const bool broken = !keeps_limit(point) && relied_on;
+    if (broken) note_breach(at);
+    translation_.breaches += broken && !stepped && !just_set_ ? 1 : 0;
+    joined = tai_is_continuous && !stepped && !broken && gap <= records::kLongestUnwatched;
+  }
+
+  if (!joined) {
+    segment.unbroken_since = std::max(at, passed_twice_);
+    open_segment(point);
+  } else if (segment.calendar != calendar_ || !extend_segment(point, hidden)) {
+    open_segment(*last_);
+    static_cast<void>(extend_segment(point, hidden));  // Any two points lie on a line.
+  }
+  if (look.settable) segment.flags |= records::Segment::kSettable;
+  segment.flags = (segment.flags & ~records::Segment::kLeapInDoubt) | doubt;
+  last_ = point;
+  if (translation_.limit == SteeringLimit::kSuspended && at - kept_since_ >= hold_down_)
+    translation_.limit = SteeringLimit::kInForce;
+  bound_future(point);
+  return !first;
+}
+
+bool SystemClockModel::break_off() {
+  if (!last_) return false;
+  last_.reset();
+  translation_.segment.edge_error = kUnbounded;
+  return true;
+}
+
+// A correction of the TAI offset can look like the leap. It is told apart by coming before midnight.
+bool SystemClockModel::has_leapt(const Look& look) const {
+  if (!last_ || calendar_.leap == 0s || look.tai_offset != calendar_.tai_offset + calendar_.leap)
+    return false;
+  const Nanos steered = rounded_up(kKernelSteering * real(look.after - last_->at) + last_->error);
+  const Nanos latest_unstepped = look.after.time_since_epoch() + last_->offset + steered;
+  return std::min(look.utc + calendar_.leap, latest_unstepped) >= calendar_.instant();
+}
+
+std::uint64_t SystemClockModel::doubt_of_leap(const Look& look) {
+  leap_in_doubt_ = leap_in_doubt_ && calendar_.leap != 0s && !has_leapt(look);
+  return leap_in_doubt_ ? records::Segment::kLeapInDoubt : 0;
+}
+
+bool SystemClockModel::leap_is_due(const Look& look) const {
+  return calendar_.leap != 0s && look.tai_offset == calendar_.tai_offset && look.utc >= calendar_.instant();
+}
+
+bool SystemClockModel::may_be_either_side_of_a_leap(const Look& look, const KernelReport& kernel) const {
+  // A day's last second may come twice, and only an earlier look tells which time this is.
+  if (!last_ && kernel.may_leap != 0 && look.utc % 24h >= 24h - 1s) return true;
+  // The kernel applies a leap at its next tick. Until then, a look cannot tell whether it will.
+  return leap_is_due(look) && look.utc < calendar_.instant() + kLongestKernelTick;
+}
+
+// False if the TAI offset has changed by anything but the announced leap, or that leap has not come.
+bool SystemClockModel::follow_calendar(const Look& look, const records::Calendar& announced) {
+  if (has_leapt(look)) {
+    // The leap stays in the calendar until no segment to come can hold a repeated second.
+    if (last_->at.time_since_epoch() + last_->offset > calendar_.leap_at + 2s) {
+      last_->offset -= calendar_.leap;
+      proof_origin_ -= calendar_.leap;
+      calendar_ = {look.tai_offset};
+    }
+    return true;
+  }
+  // A step makes the kernel forget the leap, but it goes on announcing one until the flag is lowered.
+  leap_cancelled_ = leap_is_due(look) || (leap_cancelled_ && announced.leap != 0s);
+  const bool continuous = look.tai_offset == calendar_.tai_offset && !leap_is_due(look);
+  if (!continuous) calendar_ = {look.tai_offset};
+  // The report was not taken with the look, and may be from the other side of a leap.
+  if (announced.tai_offset == look.tai_offset && !leap_cancelled_) calendar_ = announced;
+  return continuous;
+}
+
+sync::Bracket SystemClockModel::bracket_of(const OffsetAt& point) const {
+  const double offset = real(point.offset - proof_origin_);
+  const RawTime at = raw_time(ns(point.at));  // Here the reference plays the counter's part.
+  return {at, at, {offset - point.error, offset + point.error}};
+}
+
+void SystemClockModel::restart_proof(const OffsetAt& point) {
+  const double limit = limit_ppm_.value_or(0);
+  proof_.restart({kSteadiestPpm, limit, limit / std::chrono::duration<double>(kLimitSpan).count()}, 0);
+  proof_origin_ = point.offset;
+  proof_.begin(bracket_of(point));
+  static_cast<void>(proof_.end_round());  // One look contradicts nothing.
+  kept_since_ = point.at;
+}
+
+bool SystemClockModel::keeps_limit(const OffsetAt& point) {
+  if (!limit_ppm_ || (proof_.add(bracket_of(point)) && proof_.end_round())) return true;
+  restart_proof(point);
+  return false;
+}
+
+// The largest step since the last look that would pass for steering. Call it before the proof takes `point`.
+double SystemClockModel::hidden_step(const OffsetAt& point) const {
+  if (!limit_in_force()) return 0;  // The kernel's limit covers it.
+  const double gap = real(point.at - last_->at);
+  const sync::Interval rates = proof_.at(raw_time(ns(point.at))).frequency;
+  return rates.farthest_from(real(point.offset - last_->offset) / gap) * gap;
+}
+
+// Each breach doubles the time for which the limit must be kept before it is relied on again. So a limit that
+// is simply wrong misleads readers ever more rarely.
+void SystemClockModel::note_breach(HostTime now) {
+  translation_.limit = SteeringLimit::kSuspended;
+  hold_down_ = std::clamp(hold_down_ * 2, kLimitSpan, kLongestHoldDown);
+  kept_since_ = now;
+}
+
+bool SystemClockModel::limit_in_force() const { return translation_.limit == SteeringLimit::kInForce; }
+
+// It keeps the rate of the segment before, until it has a second look.
+void SystemClockModel::open_segment(const OffsetAt& start) {
+  start_ = start;
+  rates_ = {-1, 1};
+  records::Segment& segment = translation_.segment;
+  segment.from = segment.until = start.at;
+  segment.offset = start.offset;
+  segment.error = rounded_up(start.error);
+  segment.calendar = calendar_;
+  segment.flags = last_ ? 0 : records::Segment::kFirst;
+}
+
+// The line may miss a look by one look's error. Allowing for the start's as well would double the true error
+// under gentle steering, and is not needed: the system clock is read near the middle of its bracket.
+bool SystemClockModel::extend_segment(const OffsetAt& point, double hidden_step) {
+  records::Segment& segment = translation_.segment;
+  const double span = real(point.at - start_.at);
+  const double rise = real(point.offset - start_.offset);
+  const double miss = std::max(point.error, start_.error);
+  const sync::Interval rates = rates_.intersect({(rise - miss) / span, (rise + miss) / span});
+
+  // Between two looks the clock strays from their chord by less than the gap times half the range of its
+  // rate.
+  const double gap = real(std::max(point.at - segment.until, kLookPeriod));
+  const double stray = limit_in_force() ? *limit_ppm_ * sync::kPpm * (1 + gap / real(kLimitSpan)) * gap / 2
+                                        : kKernelSteering * gap;
+  const Nanos error = rounded_up(std::max(2 * std::max(miss, last_->error) + stray, hidden_step));
+
+  // One bound serves the whole segment, so a much better or worse stretch of time gets one of its own.
+  const bool alike =
+      segment.until == segment.from || (error <= 2 * segment.error && segment.error <= 4 * error);
+  if (rates.empty() || !alike) return false;
+  rates_ = rates;
+  segment.until = point.at;
+  segment.rate = rates.middle();
+  segment.error = std::max(segment.error, error);
+  return true;
+}
+
+void SystemClockModel::bound_future(const OffsetAt& point) {
+  records::Segment& segment = translation_.segment;
+  const double miss = real(point.offset - start_.offset) - segment.rate * real(point.at - start_.at);
+  segment.edge_error = rounded_up(std::abs(miss) + point.error);
+  const sync::Proved& proved = proof_.latest();
+  const sync::Interval rates =
+      limit_in_force() ? proved.frequency : sync::Interval{-kKernelSteering, kKernelSteering};
+  segment.rate_error = rates.farthest_from(segment.rate);
+  segment.drift = limit_in_force() ? proved.drift : 0;
+}
+
+}  // namespace cotime::host

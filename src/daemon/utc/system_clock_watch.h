@@ -1,0 +1,64 @@
+// Looks at the system clock, and gives each guest's applications the translation to UTC and TAI.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/platform/fault_points.h"
+#include "daemon/utc/time_daemon.h"
+#include "daemon/utc/translation_writer.h"
+
+namespace cotime::host {
+
+class SystemClockWatch {
+ public:
+  // What is written to `answers` is passed on to the guests. If that has none yet, it gets an answer 0, which
+  // names the program that the last daemon asked.
+  SystemClockWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults,
+                   std::shared_ptr<SourceAnswers> answers);
+
+  // For the responders, one of which should call it every kLookPeriod. It neither waits nor makes a system
+  // call.
+  void keep(HostTime now, const PortTable& port_table);
+
+  // In place of keep(), while the reference has an alarm.
+  void break_off(const PortTable& port_table);
+
+  // Likewise, while the daemon keeps the translations and this is its standby.
+  void stand_by(HostTime now) { static_cast<void>(desk_.hear_source(now)); }
+
+  // For one other thread, now and then: passes on the kernel's report. The daemon's also logs the alarms.
+  void tend();
+
+  // For any thread. Empty until the second look.
+  [[nodiscard]] std::optional<records::Translation> translation() const { return published().translation; }
+  [[nodiscard]] UtcDropouts utc_dropouts() const { return published().dropouts; }
+
+ private:
+  struct Writer {
+    explicit Writer(const TranslationWriter& first) : writer(first) {}
+
+    TranslationWriter writer;
+    std::atomic_flag busy;
+  };
+
+  template <class Work>
+  void with_a_free_writer(Work work);
+  [[nodiscard]] WritersDesk::Published published() const {
+    return desk_.published.read().value_or(WritersDesk::Published{});
+  }
+  void log_alarms();
+
+  WritersDesk desk_;
+  std::vector<std::unique_ptr<Writer>> writers_;  // As many as there are responders.
+  records::Translation logged_;
+  TimeDaemon time_daemon_;
+  Nanos most_slept_ = Nanos::max();  // Since the boot, as tend() last found.
+  Nanos asked_{};                    // When tend() last began to ask the kernel.
+  std::uint64_t logged_dropouts_ = 0;
+  std::uint64_t logged_as_open_ = 0;
+};
+
+}  // namespace cotime::host

@@ -1,0 +1,42 @@
+// Tells what the host's time daemon has really said, from what it has left in the kernel.
+//
+// The kernel takes a maximum error from the time daemon, adds 500 us to it every second, and calls the clock
+// synchronized until the sum is 16 s, which is nine hours after the last word. A daemon that has no error to
+// state, such as linuxptp or systemd-timesyncd, writes 0. The sum is then no error, only the age of its word.
+// journal/bugs/unstated-error-passes-for-0.md has what each daemon writes.
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "common/platform/system_clock.h"
+#include "protocol/records/translation.h"
+
+namespace cotime::host {
+
+class TimeDaemon {
+ public:
+  // Its answer to a question says more of what the kernel's figures mean.
+  void hear(const records::TimeSource& source) { source_ = source; }
+
+  // The kernel adds nothing for a suspend, so a stated error is void until the time daemon states another.
+  void note_suspend() { slept_ = true; }
+
+  // `since_last` is at least the time since the last call's `discipline` was read.
+  [[nodiscard]] records::Standing standing(const platform::SystemClock::Discipline& discipline,
+                                           Nanos since_last);
+
+  // If the last standing was the word of an NTP client, the error that it estimates, which may be kUnbounded.
+  // Otherwise 0.
+  [[nodiscard]] Nanos ntp_clients_error() const { return ntp_clients_error_; }
+
+ private:
+  records::TimeSource source_;
+  Nanos ntp_clients_error_{};
+  bool slept_ = false;
+  std::optional<std::chrono::microseconds> void_error_;  // As far as it has grown.
+  // The most time that can have passed, at the last call, since a 0 was written that still stood then.
+  std::chrono::seconds oldest_zero_ = std::chrono::days{1};
+};
+
+}  // namespace cotime::host

@@ -1,0 +1,190 @@
+#include "daemon/utc/translation_writer.h"
+
+#include <utility>
+
+#include "daemon/utc/error_estimate.h"
+#include "protocol/transport/deadline_store.h"
+
+namespace cotime::host {
+namespace {
+
+// For want of notes. A guest can write over its own copy, so the majority's stands.
+records::Translation left_in(const PortTable& port_table) {
+  records::Translation leader;
+  int lead = 0;
+  for (const Member& member : port_table.members) {
+    const auto copy = member.region().translations.last_published();
+    if (!copy) continue;
+    if (lead == 0) leader = *copy;
+    lead += copy->segment.until == leader.segment.until ? 1 : -1;
+  }
+  return leader;
+}
+
+}  // namespace
+
+std::optional<SourceAnswer> WritersDesk::hear_source(HostTime now) {
+  auto answer = answers->read();
+  if (!answer || answer->number == 0) return std::nullopt;
+  if (answer->number != answer_heard) {
+    heard_at = now;
+    answer_heard = answer->number;
+    reference.news().notes->time_daemon.write(answer->source.program);
+  }
+  answer->source.heard = heard_at;
+  return answer;
+}
+
+TranslationWriter::TranslationWriter(WritersDesk& desk, std::size_t number, const WritersStart& start)
+    : desk_(desk),
+      number_(number + (desk.role == Role::kStandby ? kResponders : 0)),
+      state_(start.state),
+      version_(start.version),
+      has_inherited_(start.has_inherited) {
+  if (start.goes_on) adopt(start.state);
+}
+
+void TranslationWriter::adopt(const SystemClockState& state) {
+  state_ = state;
+  unfinished_ = state.published;
+  has_inherited_ = true;
+}
+
+// Takes up what another writer has committed. False if there is nothing to go on from. Only the daemon can
+// do without, as it must if the notes are damaged or are a dismissed standby's.
+bool TranslationWriter::catch_up() {
+  const bool is_daemon = desk_.role == Role::kDaemon;
+  if (const std::uint64_t version = notes_.system_clock.version(); version != version_) {
+    const std::uint64_t turn = desk_.published.take_turn();
+    const auto shared = notes_.system_clock.read(version);
+    // A daemon's model outlasts the terms on which it began.
+    if (shared &&
+        (shared->terms == reference_.news().terms || (is_daemon && shared->origin == state_.origin))) {
+      adopt(*shared);
+      if (notes_.system_clock.version() == version)
+        desk_.published.write(turn, {state_.published, state_.counter.dropouts()});
+    } else if (!is_daemon || notes_.system_clock.version() != version) {
+      return false;
+    }
+    version_ = version;
+  }
+  return has_inherited_ || is_daemon;
+}
+
+// The first try runs on cold caches, and any may be interrupted.
+std::optional<Look> TranslationWriter::look() const {
+  constexpr int kTries = 4;
+  std::optional<Look> best;
+  Nanos quickest = kUnbounded;
+  HostTime before = reference_.now();
+  for (int attempt = 0; attempt < kTries; ++attempt) {
+    const Nanos utc = desk_.clock.utc();
+    const HostTime after = reference_.now();
+    const Nanos tai = desk_.clock.tai();
+    const HostTime end = reference_.now();
+    if (ns(before) >= 0 && before <= after && after <= end && end - before < quickest) {
+      quickest = end - before;
+      // The kernel keeps the two a whole number of seconds apart.
+      best = {before, after, utc, std::chrono::round<std::chrono::seconds>(tai - utc), reference_.settable()};
+    }
+    before = end;
+  }
+  return best;
+}
+
+void TranslationWriter::keep(HostTime now, const PortTable& port_table) {
+  if (!catch_up() || std::chrono::abs(now - state_.looked) < kLookPeriod / 2) return;
+  state_.looked = now;
+  const auto seen = look();
+  SystemClockModel& model = state_.model;
+  model.note(desk_.clock.setting());
+  kernel_ = desk_.kernel.read().value_or(kernel_);
+  if (!seen || !model.add(*seen, kernel_, reference_.timescale())) return;
+  if (const auto& setting = model.setting()) state_.boot = seen->before - (seen->utc - setting->least);
+  publish(port_table);
+}
+
+void TranslationWriter::break_off(const PortTable& port_table) {
+  if (!catch_up()) return;
+  state_.model.note(desk_.clock.setting());
+  if (state_.model.break_off()) publish(port_table);
+}
+
+// Adds to the model's translation what the counter of dropouts and the time daemon say.
+void TranslationWriter::complete_translation(const PortTable& port_table) {
+  records::Translation& translation = state_.published = state_.model.translation();
+  translation.steering_limit_ppm =
+      desk_.declared_ppm;  // The model's is 0 against the kernel's steered clocks.
+
+  UtcDropoutCounter& counter = state_.counter;
+  if (!std::exchange(has_inherited_, true)) counter.inherit(left_in(port_table));
+  counter.rebase(translation.segment, state_.boot);
+  static_cast<void>(counter.add(translation, !port_table.members.empty()));
+  translation.utc_dropouts = counter.dropouts().count;
+
+  answer_ = desk_.hear_source(translation.segment.until).value_or(answer_);
+  translation.source = answer_.source;
+  translation.quality = answer_.quality;
+  // ptp4l may steer only a network card's clock, while an NTP client keeps the system clock.
+  if (answer_.source.program == records::SourceProgram::kPtp4l) {
+    translation.quality.unproved_error_ns =
+        estimate_with(answer_.quality.unproved_error_ns, kernel_.ntp_clients_error);
+  }
+  // A program that tells the kernel that it keeps the clock is a time daemon, though it cannot be asked. The
+  // warning must not end when that program dies or loses its server.
+  if (answer_.found_nobody != 0) {
+    state_.has_unknown_keeper |= translation.standing.synchronized != 0;
+    if (state_.has_unknown_keeper) translation.source.state = records::SourceState::kUnreachable;
+  }
+}
+
+void TranslationWriter::publish(const PortTable& port_table) {
+  complete_translation(port_table);
+  state_.terms = reference_.news().terms;
+  const std::uint64_t turn = desk_.published.take_turn();
+  const auto version = notes_.system_clock.commit(number_, version_, state_);
+  if (!version) return;  // Another writer has looked meanwhile.
+  version_ = *version;
+  desk_.published.write(turn, {state_.published, state_.counter.dropouts()});
+
+  using Snapshot = transport::Snapshot<records::Translation>;
+  const auto unfinished = std::exchange(unfinished_, std::nullopt);
+  records::Translation translation = state_.published;
+  const records::Segment& segment = translation.segment;
+  const auto snapshot = Snapshot::of(translation);
+  for (const Member& member : port_table.members) {
+    transport::TranslationPage& page = member.region().translations;
+    auto last = unfinished || answer_.number == 0 ? page.last_published() : std::nullopt;
+    if (last && last->segment.timescale != segment.timescale) last.reset();
+    // A page that missed a look would have a gap in its history.
+    if (last && unfinished && last->segment.until < unfinished->segment.until &&
+        !show(page, Snapshot::of(*unfinished), unfinished->segment))
+      return;
+    // Until this process has an answer, each guest keeps the last one's.
+    const bool keeps_source = last && answer_.number == 0;
+    if (keeps_source) {
+      translation.source = last->source;
+      translation.quality = last->quality;
+    }
+    if (!show(page, keeps_source ? Snapshot::of(translation) : snapshot, segment)) return;
+  }
+}
+
+// False once another writer has committed a later look. That is checked before each word is stored, and a
+// thread that is held up in between drops the word.
+bool TranslationWriter::show(transport::TranslationPage& page,
+                             const transport::Snapshot<records::Translation>& snapshot,
+                             const records::Segment& segment) const {
+  constexpr int kAttempts = 8;  // A guest can cause hold-ups, by cutting its region short.
+  const std::atomic<std::uint64_t>& version = notes_.system_clock.version();
+  const auto copy = [&](void* to, const void* from, std::size_t count) {
+    return transport::DeadlineStore::copy(to, from, count, version, version_);
+  };
+  for (int attempt = 0; attempt < kAttempts && version == version_; ++attempt) {
+    transport::DeadlineStore::watch();
+    if (page.publish(snapshot, segment, copy)) return true;
+  }
+  return version == version_;
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,178 @@
+#include "library/run/loop.h"
+
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "library/run/program_clock.h"
+#include "library/run/session.h"
+#include "library/run/trust.h"
+
+namespace cotime::run {
+namespace {
+
+// A program's loops start in any order, and the fastest must get its step. So a loop this young holds up
+// none.
+constexpr std::int64_t kStartUp = 1'000'000'000;
+constexpr std::int64_t kAnySlack = INT64_MAX;
+
+}  // namespace
+
+void Loop::start(std::int64_t period, std::int64_t origin) {
+  resign();
+  Loop next = period == period_ ? *this : Loop{};
+  next.period_ = period;
+  next.origin_ = origin;
+  next.locked_ = next.has_stepped_ = next.has_made_room_ = false;
+  *this = next;
+}
+
+void Loop::stop(std::int64_t lost) {
+  resign();
+  if (number_ != 0 && forks_ == forks()) tally().late += lost;
+  fired_ = 0;
+}
+
+void Loop::resign() const {
+  if (forks_ == forks() && company_ == 0) clock_offset().resign(due_);
+}
+
+Tally& Loop::tally() const {
+  auto& tallies = ledger()->tallies;
+  return tallies[std::clamp<std::size_t>(number_, 1, tallies.size()) - 1];
+}
+
+void Loop::enrol() {
+  if (number_ == 0 || forks_ != forks()) {
+    forks_ = forks();
+    number_ = ++ledger()->loops;
+    if (Tally& own = tally(); number_ <= ledger()->tallies.size()) {
+      own.process = ::getpid();
+      own.thread = ::gettid();
+      ::prctl(PR_GET_NAME, own.name.data());
+      own.period.store(period_, std::memory_order_release);
+    }
+  }
+  enrol_for_notice(number_);
+}
+
+// By how much it may step the clock as it takes the lead. Empty if it is to leave the lead alone.
+std::optional<std::int64_t> Loop::step_to_lead(Lead lead, const Fix& fix, std::int64_t shift) const {
+  const ClockOffset offset = clock_offset();
+  const std::int64_t now = fix.now.time_ns + shift;
+  const std::int64_t overdue = now - offset.lead_due();
+  const bool outranks = offset.outranks(period_, lead);
+  std::int64_t step = modulo(origin_ - ledger()->schedule.phase - shift, offset.grid(period_));
+  bool steps = true;
+  bool beside = false;
+  const std::optional<std::int64_t> slack = offset.followers_slack(now);
+  if (!locked_) {
+    // A leader that is overdue has ended, or else has lost more already than the step will cost it.
+    const bool has_ended = lead.period == 0 || overdue >= step;
+    steps = (outranks || has_ended) && step < slack.value_or(INT64_MAX);
+    beside = (slack || !has_ended) && period_ != ledger()->schedule.period;
+  } else if (wants_room_) {
+    // A little in each period, so that a faster loop fires no burst.
+    step = std::min(step % period_, std::max(offset.grid(lead.period), kHarmlessStep));
+  } else {
+    // A slower one took it for ended, or had to have room.
+    steps = outranks && has_stepped_ && lead.period > period_ && step < slack.value_or(INT64_MAX);
+  }
+  if (steps && offset.afford(period_, step, now, beside)) return step;
+  const bool inherits = lead.period != period_ && overdue > offset.grid(period_);
+  return outranks || inherits ? std::optional(0) : std::nullopt;
+}
+
+// Only a trusted clock locks a loop, or steps the program's.
+void Loop::follow(const Fix& fix) {
+  const ClockOffset offset = clock_offset();
+  Lead lead{};
+  for (bool settled = false; !settled;) {
+    lead = offset.lead();
+    shift_ = fix.trusted || locked_ ? offset.follow(fix, lead, fix.trusted) : std::nullopt;
+    if (offset.lead() != lead) continue;  // Its step would pass for nearly a period of drift.
+    if (!fix.trusted) break;
+    const std::int64_t shift = shift_.value_or(offset.rough_shift(fix));
+    const auto step = step_to_lead(lead, fix, shift);
+    if (!step) break;
+    const Lead own{period_, shift + *step};
+    settled = offset.take_lead(fix, lead, own);
+    // The last leader may be asleep, and does not know yet that it follows.
+    if (settled && lead.period > period_ && lead.period == offset.grid(lead.period) &&
+        offset.lead_due() > fix.now.time_ns + shift)
+      offset.note_follower(kAnySlack, fix.now.time_ns + shift, offset.lead_due() + *step);
+    has_stepped_ = has_stepped_ || (settled && !locked_);
+    due_ = offset.lead_due();
+    lead = own;
+    shift_ = own.shift;
+  }
+  leads_ = lead.period == period_;
+  if (!locked_) delay_ = 0;  // One that has been locked keeps its pace.
+  if (!shift_) return;
+  delay_ = modulo(ledger()->schedule.phase + *shift_ - origin_, std::min(period_, offset.grid(period_)));
+  if (!locked_ && delay_ != 0) has_stepped_ = false;
+  locked_ = true;
+  if (std::exchange(wants_room_, false) && delay_ == 0)
+    ledger()->made_room_for |= size_of(period_), has_made_room_ = true, crowding_ = 0;
+}
+
+Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
+  const std::int64_t time = deadline + delay();
+  const std::int64_t left = shift_ ? time - *shift_ - fix.now.time_ns : time - program_offset() - fix.kernel;
+  return {.fix = fix, .time = time, .left = left, .on_tick = shift_ && delay() == delay_};
+}
+
+// Its number tells its own entry from that of another loop on the same ticks. Those may come in either order.
+void Loop::keep_lead(std::int64_t time) {
+  constexpr int kTicksRemembered = 8;
+  const std::int64_t now = program_now(CLOCK_MONOTONIC);
+  if ((!leads_ || delay_ != 0) && period_ == clock_offset().grid(period_))
+    clock_offset().note_follower(now - origin_ > kStartUp ? period_ - delay_ : kAnySlack, now,
+                                 std::max(time, now) + 2 * period_);
+  if (!leads_) return;
+  const auto own_mark = static_cast<std::int64_t>(number_ % ledger()->tallies.size());
+  const std::int64_t due = std::max(time, now) + period_ + own_mark;
+  if (due != due_) company_ = std::max(company_ - 1, 0);
+  if (clock_offset().set_lead_due(due) != std::exchange(due_, due)) company_ = kTicksRemembered;
+}
+
+bool Loop::pass_to(std::int64_t time) {
+  if (time == fired_) return false;
+  const std::int64_t periods = fired_ != 0 ? (time - fired_ + period_ / 2) / period_ : 0;
+  if (periods > 1) tally().late += periods - 1;
+  fired_ = time;
+  return true;
+}
+
+// A stall does the same now and then, so it takes three in a short time.
+void Loop::note_return(std::int64_t now, std::int64_t deadline, bool regular) {
+  constexpr int kWeight = 8;
+  constexpr int kTooMuch = 3 * kWeight;
+  constexpr int kTrial = 3;  // So many equal steps show a faster loop.
+  const std::int64_t work = now - fired_;
+  const bool crowded = work < period_ && work + delay_ > period_ && (let_go_ || !regular);
+  crowding_ = std::clamp(crowding_ + (crowded ? kWeight : -1), 0, kTooMuch);
+  on_trial_ = std::max(on_trial_ - 1, 0);
+  if (trials_left_ != 0 && 2 * work < period_ && continues_at(deadline)) {
+    const bool confirmed = deadline - fired_ >= period_;  // Only a firing with no delay can do that.
+    trials_left_ = confirmed ? 0 : trials_left_ - 1;
+    on_trial_ = confirmed ? 0 : kTrial;
+  }
+  // One that counts anew from its first tick has taken the delay for an overrun, and would do so again.
+  const bool begins_again =
+      !regular && !continues_at(deadline) && deadline - period_ >= fired_ && deadline - period_ <= now;
+  if (begins_again && fired_ - origin_ < 3 * period_ && work < delay()) crowding_ = kTooMuch;
+  if (crowding_ == 0) let_go_ = false;
+  if (crowding_ < kTooMuch) return;
+  let_go_ = true;
+  wants_room_ = !has_made_room_ &&
+                (period_ == ledger()->schedule.period || (ledger()->made_room_for & size_of(period_)) == 0);
+}
+
+void Loop::count_off_schedule() const {
+  if (number_ != 0 && forks_ == forks()) ++tally().off_schedule;
+}
+
+}  // namespace cotime::run

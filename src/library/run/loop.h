@@ -1,0 +1,90 @@
+// One periodic loop of the program, and how its deadlines are laid on the schedule's ticks.
+//
+// The loop that leads steps the program's clock, so that its deadlines fall on ticks. Any other fires on the
+// tick after its deadline, and so finds itself late by less than a period.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "library/run/aim.h"
+
+namespace cotime::run {
+
+class Loop {
+ public:
+  // Begins anew, with `origin` among its deadlines. With another period it is another loop in the report.
+  void start(std::int64_t period, std::int64_t origin);
+
+  // The program has stopped it, so the ticks until it starts again are not late. `lost` ones before were.
+  void stop(std::int64_t lost);
+
+  // That of a new object is 0.
+  [[nodiscard]] std::int64_t period() const { return period_; }
+
+  [[nodiscard]] bool continues_at(std::int64_t deadline) const {
+    return period_ != 0 && (deadline - origin_) % period_ == 0;
+  }
+
+  // Gives it a line in the report, and its process the signal of lost trust. Call it before what follows.
+  void enrol();
+
+  // Puts it on the schedule, if the clock is good enough.
+  void follow(const Fix& fix);
+
+  // When it last fired, or 0.
+  [[nodiscard]] std::int64_t fired() const { return fired_; }
+
+  // From its deadlines to their ticks.
+  [[nodiscard]] std::int64_t delay() const { return let_go_ || on_trial_ != 0 ? 0 : delay_; }
+
+  // For the fix that it has just followed.
+  [[nodiscard]] Aim aim_at(std::int64_t deadline, const Fix& fix) const;
+
+  // It is about to fire at `time`, on the program's clock, and so keeps any lead that it has.
+  void keep_lead(std::int64_t time);
+
+  // Counts the ticks that it has skipped before that one. False if it has had that one already.
+  bool pass_to(std::int64_t time);
+
+  // Its thread has come back to sleep, to a `deadline` that is the next period's if it is `regular`.
+  void note_return(std::int64_t now, std::int64_t deadline, bool regular);
+
+  // Its period may be a few of its true ones, between which it has overrun. Its delay would keep it so.
+  void doubt_period() { trials_left_ = 3; }
+
+  void count_off_schedule() const;
+
+  [[nodiscard]] Tally& tally() const;
+
+ private:
+  [[nodiscard]] std::optional<std::int64_t> step_to_lead(Lead lead, const Fix& fix, std::int64_t shift) const;
+  void resign() const;
+
+  std::int64_t period_ = 0;
+  std::int64_t origin_ = 0;
+  std::uint64_t number_ = 0;  // From 1, in the order of the run's loops' first waits.
+  unsigned forks_ = 0;        // A forked child's copy is another loop.
+  std::int64_t fired_ = 0;    // The time of the last tick that is in the tally, or 0.
+  std::int64_t due_ = 0;      // What it last gave the ledger, as a leader.
+  int company_ = 0;           // Over 0 if another loop has lately done so too.
+
+  bool locked_ = false;                // It has been on the schedule since its start.
+  bool has_stepped_ = false;           // It took the lead as it locked, and was granted its step.
+  bool leads_ = false;                 // Or has the leader's period.
+  std::optional<std::int64_t> shift_;  // See ClockOffset::follow().
+  std::int64_t delay_ = 0;
+
+  // Its delay and its work together may be over a period, which a program takes for an overrun. It then fires
+  // at its deadlines until there is room again. The first of its size steps the clock to make that room.
+  int crowding_ = 0;
+  bool wants_room_ = false;
+  bool has_made_room_ = false;
+  bool let_go_ = false;
+
+  // When a loop of doubtful period has time to spare, it fires at its deadlines for a trial.
+  int trials_left_ = 0;
+  int on_trial_ = 0;  // For so many more sleeps.
+};
+
+}  // namespace cotime::run

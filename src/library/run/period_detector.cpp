@@ -1,0 +1,122 @@
+#include "library/run/period_detector.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace cotime::run {
+namespace {
+
+// So many repetitions are no accident.
+constexpr int kConvincingRepeats = 8;
+
+}  // namespace
+
+bool PeriodDetector::add(std::int64_t deadline) {
+  if (known_ != 0 && deadline == deadlines_[0]) return false;
+  std::ranges::rotate(deadlines_, deadlines_.end() - 1);
+  deadlines_[0] = deadline;
+  known_ = std::min(known_ + 1, deadlines_.size());
+  equal_steps_ = known_ > 2 && step(0) == step(1) ? equal_steps_ + 1 : 1;
+  uneven_repeats_ = repeats_after(uneven_.period) ? uneven_repeats_ + 1 : 0;
+  return true;
+}
+
+bool PeriodDetector::repeats_after(std::int64_t span) const {
+  return span != 0 && std::ranges::count(std::span(deadlines_).first(known_), deadlines_[0] - span) != 0;
+}
+
+std::int64_t PeriodDetector::steady_step() const {
+  return equal_steps_ >= kConvincingRepeats ? std::max<std::int64_t>(step(0), 0) : 0;
+}
+
+std::optional<PeriodDetector::Pattern> PeriodDetector::change(const Schedule& schedule, Pattern present,
+                                                              std::int64_t now) {
+  const std::int64_t deadline = deadlines_[0];
+  const bool within_series = follow_scheduled_series(schedule);
+  const std::int64_t since_tick = deadline - present.origin;
+  const bool is_tick = present.period != 0 && since_tick % present.period == 0;
+
+  // A thread that sleeps from tick to tick has kept its loop, unless it leaves ticks out for good.
+  if (is_tick && step(0) % present.period == 0) return slower_pattern(schedule, present, now);
+
+  // A deadline between two ticks is a part of the period, unless the loop has become a faster one.
+  const bool in_period = since_tick > 0 && since_tick <= present.period;
+  if (in_period && !has_sped_up(present)) return std::nullopt;
+
+  // Two equal steps make a loop. It keeps the old loop's tick if that is among its deadlines.
+  const std::optional<Pattern> candidate = shortest_pattern();
+  const bool fits = candidate && schedule.fits(candidate->period);
+  if (fits && equal_steps_ > 1) {
+    const bool keeps_tick = in_period && since_tick % candidate->period == 0;
+    return Pattern{candidate->period, keeps_tick ? present.origin : candidate->origin};
+  }
+
+  // So do several sleeps that repeat after the schedule's period, or unequal steps that repeat.
+  if (within_series && !is_tick && repeats_after(schedule.period))
+    return Pattern{schedule.period, series_end_};
+  if (!fits || !confirm_uneven(*candidate, schedule, present)) return std::nullopt;
+  return Pattern{candidate->period, is_tick ? deadline : uneven_.origin};
+}
+
+// Extends the series to the last deadline, or begins another if it has broken off. True if that deadline lies
+// within a period after where the series ended before.
+bool PeriodDetector::follow_scheduled_series(const Schedule& schedule) {
+  const std::int64_t deadline = deadlines_[0];
+  const std::int64_t next = series_end_ + schedule.period;
+  const bool within = series_end_ != 0 && deadline > series_end_ && deadline <= next;
+  if (!within || deadline == next) series_end_ = repeats_after(schedule.period) ? deadline : 0;
+  return within;
+}
+
+// A burst of equal steps within a period is not yet a faster loop. Those of a faster loop fill the old
+// period, or else start at the tick and were not there in the period before.
+bool PeriodDetector::has_sped_up(Pattern present) const {
+  if (equal_steps_ <= 2) return false;
+  const bool fills_period = step(0) >= present.period / equal_steps_;
+  const bool starts_at_tick = (deadlines_[0] - present.origin) / equal_steps_ == step(0);
+  return fills_period || (starts_at_tick && !repeats_after(present.period));
+}
+
+// A loop that overruns skips only the deadlines that have passed. One that has slowed down also skips some
+// that it could have met, and does so regularly.
+std::optional<PeriodDetector::Pattern> PeriodDetector::slower_pattern(const Schedule& schedule,
+                                                                      Pattern present, std::int64_t now) {
+  const std::int64_t deadline = deadlines_[0];
+  const bool repeats_with_schedule = present.period < schedule.period && repeats_after(schedule.period);
+  if (step(0) == present.period) {
+    if (!repeats_with_schedule) skips_by_choice_ = 0;
+    return std::nullopt;
+  }
+  const bool by_choice = now < deadline - present.period;
+  const bool regular = equal_steps_ > 1 || repeats_with_schedule;
+  skips_by_choice_ = by_choice && regular ? skips_by_choice_ + 1 : 0;
+  if (skips_by_choice_ < kConvincingRepeats) return std::nullopt;
+  if (schedule.fits(steady_step())) return Pattern{step(0), deadline};
+  if (repeats_with_schedule) return Pattern{schedule.period, series_end_};
+  return std::nullopt;
+}
+
+// The period is the distance back to the last step that equals the newest.
+std::optional<PeriodDetector::Pattern> PeriodDetector::shortest_pattern() const {
+  for (std::size_t sleeps = 1; sleeps + 2 <= known_; ++sleeps) {
+    if (step(sleeps) == step(0)) return Pattern{deadlines_[0] - deadlines_[sleeps], deadlines_[sleeps + 1]};
+  }
+  return std::nullopt;
+}
+
+// Notes a candidate with unequal steps, and says whether to believe it. Each sleep of a period offers another
+// origin, so the first is kept for as long as the deadlines return to it.
+bool PeriodDetector::confirm_uneven(Pattern candidate, const Schedule& schedule, Pattern present) {
+  if (std::exchange(uneven_.period, candidate.period) != candidate.period) uneven_repeats_ = 0;
+  const auto returns_to_origin = [&](std::int64_t deadline) {
+    return deadline >= candidate.origin && (deadline - uneven_.origin) % candidate.period == 0;
+  };
+  if (std::ranges::none_of(deadlines_, returns_to_origin)) uneven_.origin = candidate.origin;
+  // A loop that skips at random has unequal steps too, but they are whole periods and do not go on repeating.
+  const bool is_new = present.period != 0 && candidate.period != present.period;
+  const bool is_doubtful = is_new || step(0) % schedule.period == 0;
+  return candidate.period >= schedule.period && (!is_doubtful || uneven_repeats_ >= kConvincingRepeats);
+}
+
+}  // namespace cotime::run

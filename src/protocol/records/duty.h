@@ -1,0 +1,48 @@
+// Who keeps the time on a host: the daemon, or its standby. It is the head of the file `daemon.notes`.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "common/base/time.h"
+#include "protocol/records/reference_standing.h"
+
+namespace cotime::records {
+
+struct DutyReport {
+  // How long ago each was last fit to serve. It is kUnbounded for one that never was.
+  Nanos daemon_silent = kUnbounded;
+  Nanos standby_silent = kUnbounded;
+  std::uint64_t standby_guests = 0;                  // Whose regions it has.
+  std::uint64_t standby_ticks = 0;                   // In which a standby has served, since the notes began.
+  ReferenceState reference = ReferenceState::kFine;  // Neither serves unless it is fine.
+};
+
+// The times are by CLOCK_MONOTONIC_RAW, and 0 means never.
+struct Duty {
+  std::uint64_t key;  // Of the notes' layout, on this boot.
+  // Stands for the daemon's timescale and steering limit. A standby that was briefed on any other terms does
+  // nothing, so a daemon of any release dismisses it by writing 0 at this place.
+  std::atomic<std::uint64_t> terms;
+  ReferenceStanding standing;
+  std::atomic<Nanos> daemon_kept;
+  // The standby writes the rest.
+  std::atomic<Nanos> standby_ready;
+  std::atomic<std::uint64_t> standby_guests;
+  std::atomic<std::uint64_t> standby_ticks;
+
+  // `read_clock` is called last, since either process may renew its time meanwhile.
+  template <class ReadClock>
+  [[nodiscard]] DutyReport report(ReadClock read_clock) const {
+    const Nanos kept = daemon_kept;
+    const Nanos ready = standby_ready;
+    const Nanos now = read_clock();
+    const auto since = [now](Nanos time) { return time > Nanos{} && time <= now ? now - time : kUnbounded; };
+    return {since(kept), since(ready), standby_guests, standby_ticks, standing.state()};
+  }
+};
+static_assert(offsetof(Duty, terms) == 8);
+static_assert(sizeof(Duty) <= 128);  // The notes of 0.7.0 have only zeros there, behind their key.
+
+}  // namespace cotime::records

@@ -1,1 +1,0 @@
-cotime_library(rescue cotime_platform Boost::headers spdlog::spdlog Threads::Threads)

@@ -1,0 +1,67 @@
+#include "servo/rounds/slack.h"
+
+#include <algorithm>
+
+namespace cotime::rounds {
+namespace {
+
+// A search ends after so many sleeps, which are 4 ms of a cycle of 8 kHz.
+constexpr int kMostSleepsSearched = 32;
+
+// Long enough to remember a burst through the short rounds that follow it.
+constexpr int kRoundsRemembered = 64;
+// One that took longer was stalled. This limit lets it be forgotten in a second or two.
+constexpr Nanos kLongestRound{500'000};
+
+// At the default rate this is just over 1 ms, which reaches the slack of any cycle of 1 kHz or more. Two
+// rounds are then still under 9 ms apart, the time in which an unannounced jump is promised to show.
+// At the slowest rate that promise is 130 ms, which leaves about half a tick.
+constexpr Nanos reach_within(Nanos period) { return std::min(period * 2 / 15, kTick / 2); }
+
+}  // namespace
+
+Slack::Slack(const clock::CycleBoard& board, RawTime now) {
+  board.for_each(now, [this](const clock::Rhythm& rhythm) { cycles_.push_back(rhythm); });
+}
+
+Slack::Gap Slack::overlap_after(int cpu, RawTime time) const {
+  Gap gap{RawTime::min(), RawTime::max()};
+  for (const clock::Rhythm& cycle : cycles_) {
+    if (cycle.cpu != cpu) continue;
+    const Nanos ahead = (cycle.wakes - time) % cycle.period;
+    const RawTime wakes = time + (ahead > Nanos::zero() ? ahead : ahead + cycle.period);
+    gap = {std::max(gap.from, wakes - cycle.sleep), std::min(gap.until, wakes)};
+  }
+  return gap;
+}
+
+std::optional<RawTime> Slack::start_for(int cpu, RawTime due, Nanos length, Nanos reach) const {
+  const RawTime latest = due + reach;
+  Gap longest{due, due};
+  RawTime time = due;
+  for (int searched = 0; searched < kMostSleepsSearched; ++searched) {
+    Gap gap = overlap_after(cpu, time);
+    gap.from = std::max(gap.from, due);
+    if (gap.from >= latest) break;
+    if (const RawTime last_start = std::min(gap.until - length, latest); last_start > gap.from) {
+      // Guests' cycles often share a phase. Rounds that were apart should not all meet at the gap's start.
+      return gap.from + (gap.from - due) % (last_start - gap.from);
+    }
+    if (gap.until - gap.from > longest.until - longest.from) longest = gap;
+    time = std::max(gap.from, gap.until);
+  }
+  return longest.until > longest.from ? std::optional{longest.from} : std::nullopt;
+}
+
+Sleep RoundFitter::fit(Sleep sleep, Nanos period, bool answered, int cpu, RawTime now) {
+  longest_ = std::max(longest_ - longest_ / kRoundsRemembered, std::min(now - due_, kLongestRound));
+  const RawTime booked = now + sleep.time;
+  // A round goes on after it has booked the next one, and the wake-up from an idle CPU varies.
+  due_ =
+      answered ? slack_.start_for(cpu, booked, 2 * longest_, reach_within(period)).value_or(booked) : booked;
+  sleep.time += due_ - booked;
+  sleep.booking.next_round += due_ - booked;
+  return sleep;
+}
+
+}  // namespace cotime::rounds

@@ -1,0 +1,2 @@
+cotime_pytest(settings live WAITS)
+cotime_pytest(mistakes long WAITS)

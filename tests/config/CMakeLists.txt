@@ -1,2 +1,0 @@
-cotime_pytest(settings live)
-cotime_pytest(mistakes long)

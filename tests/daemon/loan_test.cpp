@@ -1,0 +1,75 @@
+#include "daemon/serve/loan.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "common/platform/scheduling.h"
+
+namespace cotime::host {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr HostTime kLastPass{100s};
+
+bool is_real_time() { return (::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO; }
+
+// Each has a thread of its own, which stands in for the main one.
+template <class Body>
+void with_loan(bool permitted, Body body) {
+  if (platform::granted_priority(1) == 0) GTEST_SKIP() << "needs real-time priority";
+  std::jthread([&] {
+    Loan loan(permitted, kLastPass);
+    body(loan);
+  }).join();
+}
+
+TEST(MainThreadsLoan, IsNotMadeWhileItKeepsUp) {
+  with_loan(true, [](Loan& loan) {
+    for (Nanos time{}; time < 2s; time += 10ms) {
+      if (time % 250ms == 0ms) loan.note_pass(kLastPass + time);
+      loan.tend(kLastPass + time);
+      EXPECT_FALSE(is_real_time());
+    }
+  });
+}
+
+TEST(MainThreadsLoan, LastsHalfOfTheTimeForWhichItIsOverdueIfItIsPermitted) {
+  for (const bool permitted : {true, false}) {
+    with_loan(permitted, [permitted](Loan& loan) {
+      Nanos lent{};
+      for (Nanos time = 1s; time < 3s; time += 10ms) {
+        loan.tend(kLastPass + time);
+        if (is_real_time()) lent += 10ms;
+      }
+      EXPECT_EQ(lent, permitted ? 1s : 0s);
+    });
+  }
+}
+
+TEST(MainThreadsLoan, DoesNotLastWhileTheReferenceCannotBeRead) {
+  constexpr HostTime kUnreadable{-1ns};
+  for (const Nanos last_look : {10ms, 1000ms}) {  // The second finds the thread overdue.
+    with_loan(true, [=](Loan& loan) {
+      loan.tend(kLastPass + last_look);
+      loan.tend(kUnreadable);
+      loan.note_pass(kUnreadable);
+      EXPECT_FALSE(is_real_time());
+    });
+  }
+}
+
+TEST(MainThreadsLoan, IsNotInheritedAndEndsThoughNoResponderRunsAgain) {
+  with_loan(true, [](Loan& loan) {
+    loan.tend(kLastPass + 1s);
+    EXPECT_TRUE(is_real_time());
+    std::jthread([] { EXPECT_FALSE(is_real_time()); }).join();
+    loan.note_pass(kLastPass + 1100ms);
+    EXPECT_FALSE(is_real_time());
+  });
+}
+
+}  // namespace
+}  // namespace cotime::host

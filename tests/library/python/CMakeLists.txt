@@ -1,0 +1,3 @@
+cotime_pytest(newest long)
+cotime_pytest(signals long)
+cotime_pytest(exit long WAITS)

@@ -1,0 +1,47 @@
+#include "monitor/standby.h"
+
+#include <gtest/gtest.h>
+
+namespace cotime::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+
+StandbyFacts healthy_pair() {
+  return {.pid = 2,
+          .duty = {.daemon_silent = 1ms, .standby_silent = 1ms, .standby_guests = 3},
+          .served_guests = 3};
+}
+
+TEST(StandbyState, IsReadyOnlyWhileItRunsIsFitAndHasEveryGuest) {
+  StandbyFacts facts = healthy_pair();
+  EXPECT_EQ(standby_by(facts).state, StandbyState::kReady);
+  ++facts.served_guests;
+  EXPECT_EQ(standby_by(facts).state, StandbyState::kIncomplete);
+  facts.duty.standby_silent = 500ms;
+  EXPECT_EQ(standby_by(facts).state, StandbyState::kSilent);
+  facts = healthy_pair();
+  facts.pid.reset();
+  EXPECT_EQ(standby_by(facts).state, StandbyState::kAbsent);
+}
+
+TEST(StandbyState, OneThatNeverRanIsMissedOnlyBesideAPackagedDaemon) {
+  EXPECT_EQ(standby_by({}).state, StandbyState::kUnused);
+  EXPECT_EQ(standby_by({.daemon_is_packaged = true}).state, StandbyState::kAbsent);
+}
+
+TEST(StandbyState, IsInChargeOfADeadDaemonAtOnceAndOfALateOneOnlyAfterAWhile) {
+  StandbyFacts facts = healthy_pair();
+  facts.duty.daemon_silent = 100ms;
+  EXPECT_FALSE(standby_by(facts).in_charge);
+  facts.daemon_runs = false;
+  EXPECT_TRUE(standby_by(facts).in_charge);
+  facts.daemon_runs = true;
+  facts.duty.daemon_silent = 500ms;
+  EXPECT_TRUE(standby_by(facts).in_charge);
+  facts.duty.standby_silent = 500ms;
+  EXPECT_FALSE(standby_by(facts).in_charge);
+}
+
+}  // namespace
+}  // namespace cotime::monitor

@@ -1,0 +1,1 @@
+cotime_test(regions cotime_regions PROCESSORS 1)

@@ -1,1 +1,0 @@
-cotime_test(publish OPTIMISED cotime_publish cotime::cotime)

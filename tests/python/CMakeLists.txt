@@ -1,3 +1,0 @@
-cotime_pytest(newest long)
-cotime_pytest(signals long)
-cotime_pytest(exit long)

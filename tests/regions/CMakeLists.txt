@@ -1,1 +1,0 @@
-cotime_test(regions cotime_regions)

@@ -1,0 +1,12 @@
+cotime_test(events cotime_guest)
+
+cotime_pytest(audit "live;long" PROCESSORS 2 WAITS PARTS 3)
+cotime_pytest(random_faults "live;long")
+cotime_test_module(stepped_utc stepped_utc.cpp)
+cotime_pytest(all_clear "live;long" WAITS)
+cotime_pytest(absent_daemon long PROCESSORS 2 WAITS PARTS 2)
+cotime_pytest(kept_logs long PROCESSORS 2 WAITS)
+cotime_pytest(old_handles long PROCESSORS 2 WAITS PARTS 3)
+cotime_pytest(new_timescale live PROCESSORS 2 WAITS)
+cotime_pytest(loaded_region live PROCESSORS 2 WAITS)
+cotime_pytest(unseen_steps long PROCESSORS 2 WAITS)

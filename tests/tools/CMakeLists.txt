@@ -1,0 +1,1 @@
+cotime_add_subfolders()

@@ -1,0 +1,22 @@
+cotime_test(cli cotime_cli cotime_host)
+
+foreach(program IN ITEMS correction_vectors clone_agent)
+  add_executable(${program} ${program}.cpp)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${program} PRIVATE cotime_cli)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
+cotime_test_module(failing_reference failing_reference.cpp)
+
+cotime_pytest(status live WAITS)
+cotime_pytest(top live WAITS)
+cotime_pytest(who_serves live WAITS)
+cotime_pytest(doctor system) # It runs `cotime qualify`, which visits every CPU.
+cotime_pytest(events live WAITS)
+cotime_pytest(capture system)
+cotime_pytest(operator_bugs long WAITS)
+cotime_pytest(event_logs long WAITS)
+cotime_pytest(gaps_in_the_record long WAITS PARTS 2)
+cotime_pytest(true_causes long WAITS)
+cotime_pytest(unwatched long PROCESSORS 2 WAITS PARTS 3)
+cotime_pytest(doctor_hidden live WAITS)

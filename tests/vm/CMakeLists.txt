@@ -1,1 +1,0 @@
-cotime_test(vm cotime_vm)
