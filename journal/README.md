@@ -30,11 +30,11 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 ## The standby, moves and cells
 
 - [The standby](standby.md)
-- [Does a stop at any instruction do harm?](standby-proof.md)
+- [Does a stop at any instruction do harm?](reviews/standby-proof.md)
 - [The standby's unit, and the order of an upgrade](standby-packaged.md)
 - [The standby in the simulator](standby-simulated.md)
 - [Telling who serves](seeing-the-standby.md)
-- [An independent check of the standby](standby-check.md)
+- [An independent check of the standby](reviews/standby-check.md)
 - [The host states the rate](stated-rate.md)
 - [The stated rate of a VM, and ten moves](stated-rate-of-a-vm.md)
 - [The host's consent](host-consent.md)
@@ -43,8 +43,8 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 ## The clock that applications read
 
 - [A clock page whose readers leave a record](ceiling.md)
-- [Checking the ceiling with Spin](ceiling-model.md)
-- [A second look at the ceiling: a soak, and its changed tests](ceiling-second-look.md)
+- [Checking the ceiling with Spin](reviews/ceiling-model.md)
+- [A second look at the ceiling: a soak, and its changed tests](reviews/ceiling-second-look.md)
 - [The upgrade to the ceiling](ceiling-upgrade.md), which [upgrades from 0.7.0](upgrades-from-0.7.0.md) supersede
 - [The agent leaves its last model in the region](bequest.md)
 - [Only consent lowers a mark](consent.md)
@@ -152,36 +152,36 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [Simulating a full host](simulating-a-full-host.md)
 - [A plant's load, in the benchmark and the simulator](plant-load.md)
 - [Judging readings across lost files](judging-lost-files.md)
-- [The independent check](independent-check.md)
-- [Twenty separate machines](fleet.md)
-- [Soaking the live tests](soak.md)
+- [The independent check](reviews/independent-check.md)
+- [Twenty separate machines](reviews/fleet.md)
+- [Soaking the live tests](reviews/soak.md)
 - [A known bug fails the run](known-misses.md)
-- [Do the tests of lost data catch the bugs that they were written for?](tests-of-lost-data.md)
-- [A second reading of the tests that changed](second-reading.md)
-- [The design review](design-review.md)
-- [Where the manual promises less than the customer asked for](weaker-promises.md)
+- [Do the tests of lost data catch the bugs that they were written for?](reviews/tests-of-lost-data.md)
+- [A second reading of the tests that changed](reviews/second-reading.md)
+- [The design review](reviews/design-review.md)
+- [Where the manual promises less than the customer asked for](reviews/weaker-promises.md)
 - [Tests that get one try](ci.md)
 - [A test run that fits on two cores](build-time.md)
 - [Folders that show the parts](layout.md)
-- [The check before release 0.6.0](release-check.md)
-- [A second reading of the proofs and attempts](proofs-second-reading.md)
+- [The check before release 0.6.0](reviews/release-check.md)
+- [A second reading of the proofs and attempts](reviews/proofs-second-reading.md)
 - [Who still has a region](who-has-a-region.md): the daemon's lease, and the search of processes
-- [Leads on programs and time sources](leads-on-programs-and-sources.md)
+- [Leads on programs and time sources](reviews/leads-on-programs-and-sources.md)
 - [Entering SYNCED in time](entering-in-time.md): the 3 s come before the wish that SYNCED last, and what that costs in dropouts
-- [The leads from testing the roll-out](leads-of-the-roll-out.md)
-- [Where the manual disagreed with itself](where-the-manual-disagreed.md)
+- [The leads from testing the roll-out](reviews/leads-of-the-roll-out.md)
+- [Where the manual disagreed with itself](reviews/where-the-manual-disagreed.md)
 
 ## Figures
 
 - [Where the time goes](where-the-time-goes.md)
-- [The cheap round, measured beside 0.7.0](cheap-round-figures.md)
+- [The cheap round, measured beside 0.7.0](reviews/cheap-round-figures.md)
 - [Counting lost cycles](lost-cycles-benchmark.md)
-- [What the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md)
-- [The goals, measured beside 0.5.0](goal-figures.md)
-- [Against the baseline](against-baseline.md)
-- [The baseline](baseline.md)
+- [What the fixes after 0.6.0 cost](reviews/cost-of-the-fixes-after-0.6.0.md)
+- [The goals, measured beside 0.5.0](reviews/goal-figures.md)
+- [Against the baseline](reviews/against-baseline.md)
+- [The baseline](reviews/baseline.md)
 - [Measuring chrony and ptp4l beside cotime](peers.md)
-- [The figures of release 0.4.0](release-figures.md)
-- [What the fixes since 0.4.0 cost](cost-of-the-fixes.md)
+- [The figures of release 0.4.0](reviews/release-figures.md)
+- [What the fixes since 0.4.0 cost](reviews/cost-of-the-fixes.md)
 - [Making the product smaller](size.md)
 - [Making the library smaller](size-of-the-library.md)

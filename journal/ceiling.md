@@ -9,7 +9,7 @@ We knew that the design was the limit, because three batches of fixes each added
 A read could wait 50 ms. It took 1.7 times as long as `clock_gettime`, and 40 times as long when 16 threads shared a handle.
 
 **The decision: readers share one word, the ceiling, and the guess goes.** [docs/internals/clock-page.md](../docs/internals/clock-page.md) has the protocol.
-The agent's side is in [ceiling-model.md](ceiling-model.md), [lost-files.md](lost-files.md), [consent.md](consent.md) and [ceiling-upgrade.md](ceiling-upgrade.md).
+The agent's side is in [ceiling-model.md](reviews/ceiling-model.md), [lost-files.md](lost-files.md), [consent.md](consent.md) and [ceiling-upgrade.md](ceiling-upgrade.md).
 
 ## Trials made beforehand
 

@@ -66,7 +66,7 @@ force with a heap, and every question about time is a binary search in a set of 
 - **A step.** A legal slew may run millions of times too fast, so no rate limit tells it from a step. We call it a step if over half of a correction passes in 100 µs.
 - **Overshoot.** Any error crosses zero sooner or later in holdover. So only a correction of over 10 µs is watched, and only until 100 ms after it arrives.
 - **"No clean sample".** It is worked out from the scenario and never from what the agent says, or an agent that gave up would excuse itself. It now only names a cause and stops the 3 s, and exchanges that prove enough overrule it. The line is 1.3 µs of hidden
-  delay that no exchange escapes ([design-review.md](design-review.md) says why). At its first value, 1 µs, it found a real defect at 720 ns; see [virtual-time.md](virtual-time.md).
+  delay that no exchange escapes ([design-review.md](reviews/design-review.md) says why). At its first value, 1 µs, it found a real defect at 720 ns; see [virtual-time.md](virtual-time.md).
 - **Standing still.** It used to be allowed in any unbounded reading. Now it is allowed only from a disruption to the next bound. A guest that nobody vouches for gets no marker, so its clock stands still with
   its counter; it is allowed one such reading for each freeze that really happened.
 - **Whose calibration.** A record names no owner. It is known by its frequency, and, since two counters may be close, by no two guests ever measuring the very same value.

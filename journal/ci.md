@@ -97,7 +97,7 @@ The sanitizers had waited five minutes for one program. With each program's case
 
 **ccache** at first missed a quarter of the files in a second clone, which then took 3.5 minutes of CPU. We took the unity files' absolute includes for the cause, but the misses went with the paths in `__FILE__`, which `-fmacro-prefix-map` removes.
 
-**What is left.** The simulator's daemon may now take a real-time priority, as the packaged one does, which makes a fault test easier. [A second reader](second-reading.md) objected, so the full hosts that held without it still run without it.
+**What is left.** The simulator's daemon may now take a real-time priority, as the packaged one does, which makes a fault test easier. [A second reader](reviews/second-reading.md) objected, so the full hosts that held without it still run without it.
 Some set-ups still sleep, mostly to give a wrong line the time to appear in a log. A slow machine makes those weaker, and seldom red.
 
 **The runs that were fixed beforehand,** at 630f847, on a machine that other work loaded too. None failed, and none was repeated.

@@ -26,7 +26,7 @@ The controller leaves 9%. The responders take about 3% at priority 1, since each
 | the benchmark shares the four cores | 36, 37 | 23, 26 |
 | it has a fifth | 2.1 | 1.2 |
 
-From that we guessed that the long ones were in large part the benchmark's own doing. **That was wrong.** [On a quiet VM](goal-figures.md), with two other cores for the benchmark, 12 runs of 27 still had one of 14 to 42 ms.
+From that we guessed that the long ones were in large part the benchmark's own doing. **That was wrong.** [On a quiet VM](reviews/goal-figures.md), with two other cores for the benchmark, 12 runs of 27 still had one of 14 to 42 ms.
 So had 9 of 18 with 0.5.0, and none of `loops/busy` with either. Those runs were not traced, and none ran for as long without cotime.
 The simulator's loops make up for the time that they lose, and really take 93%. Beside them, the calls alone stopped most cores for 50 ms in every second. **That remains.**
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Three live runs](goal-figures.md) had `ferrowind.toml` worse than 0.5.0 on the ring alone: recovery in 272 ms against 212, and a median guest's p99 error of 120 ns against 106.
+[Three live runs](reviews/goal-figures.md) had `ferrowind.toml` worse than 0.5.0 on the ring alone: recovery in 272 ms against 212, and a median guest's p99 error of 120 ns against 106.
 One drawn path in 6,000 had an avoidable dropout, where 0.5.0 had none.
 
 The trials used `experiments/policies/switches.patch`, at f04ba87. Live runs had 24 guests on 8 cores of a quiet AMD EPYC VM, four hosts side by side.

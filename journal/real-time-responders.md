@@ -124,7 +124,7 @@ A budget that is a share of the host's cores goes to the cause, but the daemon w
 
 ## Beside 0.5.0
 
-[A table](goal-figures.md#when-the-daemon-first-took-a-priority) has the alternating runs. The priority pays where cores are few and guests are tied to them: 24 on 2 are back from a pause in a third of the time.
+[A table](reviews/goal-figures.md#when-the-daemon-first-took-a-priority) has the alternating runs. The priority pays where cores are few and guests are tied to them: 24 on 2 are back from a pause in a third of the time.
 Roaming crowds recover no sooner than in 0.5.0, and take 36 to 42% more CPU. With the priority forbidden, 256 on 4 took 57 to 58% of a core against 53 to 56%, so most of that comes with the turns. We have not traced why.
 An idle host went from 5.0 to 5.7%, also untraced. The record of when each guest was watched is one suspect.
 

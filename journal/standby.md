@@ -50,7 +50,7 @@ So the standby also never publishes over a time of 0. The two rules together clo
 |---|---|
 | A restartable compare-and-swap for each word, as in the prototype | About 20 locked instructions for each guest in each tick. We estimated 2.6% of a core for 512 guests, with or without a standby, and did not build it |
 | **One restartable copy for each record** | Chosen. It has plain stores, and the kernel abandons it at any preemption or signal |
-| That, with a timer against stalls of the host's own hypervisor | Not built. It needs two system calls in each tick. We thought that such a stall could only show an older, true translation. [That was wrong](standby-proof.md), and the copy now checks the version before each word |
+| That, with a timer against stalls of the host's own hypervisor | Not built. It needs two system calls in each tick. We thought that such a stall could only show an older, true translation. [That was wrong](reviews/standby-proof.md), and the copy now checks the version before each word |
 
 A process that is stopped half-way leaves some pages one look behind. If the next look opened a segment, those pages would have a gap, and stamps in it would lose their bound in hindsight. So whoever takes over first gives them the look that they missed.
 We first thought of letting it simply repeat the other's publication. But a daemon that is only slow would then write the same page at the same moment, and the two would close one segment twice.
@@ -104,6 +104,6 @@ The last lapse of each of those three came while the daemon served, and no proce
 ## Limits
 
 - A fault of the reference while the daemon is away lasts until a daemon is back. The standby could not tell whether the timescale has ended.
-- [The proof](standby-proof.md#what-is-left) lists the pairs of faults that still cost a bound.
+- [The proof](reviews/standby-proof.md#what-is-left) lists the pairs of faults that still cost a bound.
 - A new region waits for a daemon, and so does a standby that starts while none runs.
 - A release that changes the notes' layout dismisses the old standby some 10 ms before its daemon serves. If that daemon then fails, guests are on their margins.

@@ -64,7 +64,7 @@ All on a VM whose other cores were compiling and testing, with a load of 11 to 7
 Two earlier runs had own oscillators, and LinuxCNC at normal priority. They gave cyclictest a p99 of 32 and 63 µs for 15% and 26%, and LinuxCNC 1,983 and 142 µs for 44% and 20%.
 
 **So the p99 and the CPU mostly missed their targets there.** Both follow how late the machine wakes a thread, since [the wait](sleeping-wait.md) spins for that long.
-A shorter spin would trade one miss for the other. [Beside other benchmarks](goal-figures.md) the p99 still missed in four runs of six.
+A shorter spin would trade one miss for the other. [Beside other benchmarks](reviews/goal-figures.md) the p99 still missed in four runs of six.
 
 With the same code on 32 quiet vCPUs of an AMD EPYC, the two programs ran side by side and nothing else did. Commits 78684ca and 7a02b92 took turns, and one run of twelve missed.
 

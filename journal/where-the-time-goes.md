@@ -133,7 +133,7 @@ We had expected the start's CPU time and the disk to lead a boot. The lock was k
 
 ## 0.8.0
 
-Each host had one traced run of 1d378dc1, with no dropout. It was another VM of the same kind, which lost up to 5% of its time to its host. [The untraced figures](cheap-round-figures.md) are the ones to compare with 0.7.0's. The other three hosts were not traced again.
+Each host had one traced run of 1d378dc1, with no dropout. It was another VM of the same kind, which lost up to 5% of its time to its host. [The untraced figures](reviews/cheap-round-figures.md) are the ones to compare with 0.7.0's. The other three hosts were not traced again.
 Times are in seconds, and the last seven columns are percent of the cores until the 90%. Under 1% was idle.
 
 | host | phase | limit | half | 90% | last | agents spin | compute | wake and sleep | other threads | responders | rest of the daemon | load |

@@ -22,7 +22,7 @@ With fast loops, one busy task on each of two cores is enough. At 8 kHz and 85% 
 
 ## With 64 busy guests to a core, an agent starts late
 
-**Found by** [the check before the release](../release-check.md). With 512 busy guests on 8 cores and no real-time priority, 13 of 568 starts missed the 3 s, the worst with 4.84 s. No reading was wrong.
+**Found by** [the check before the release](../reviews/release-check.md). With 512 busy guests on 8 cores and no real-time priority, 13 of 568 starts missed the 3 s, the worst with 4.84 s. No reading was wrong.
 A [boot of 1,024 on 4 cores](../dense-boot.md) misses them too.
 Such agents also warn that a sound disk has timed out, since that limit counts time in which the writer waits for a core.
 

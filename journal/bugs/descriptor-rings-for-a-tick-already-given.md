@@ -1,6 +1,6 @@
 # A cycle's descriptor rang for a tick that had been given already
 
-**Found by** [the check before the release](../release-check.md), in 5 ticks of one run with 24 busy guests on 4 cores.
+**Found by** [the check before the release](../reviews/release-check.md), in 5 ticks of one run with 24 busy guests on 4 cores.
 
 **How it showed.** The descriptor was readable almost a period before the next tick, so `cotime_cycle_wait` held up the event loop for 5 to 18 ms. No tick was early or wrong.
 

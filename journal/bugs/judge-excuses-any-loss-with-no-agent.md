@@ -1,6 +1,6 @@
 # The simulator took any disorder after a loss with no agent for a known bug
 
-**Found by** the [independent check](../release-check.md).
+**Found by** the [independent check](../reviews/release-check.md).
 
 **How it showed.** If only the page is lost, the ceiling is left, and order must hold. The judge would still have named a breach there [a known bug](handles-disagree-after-a-loss.md), which the tests of random faults accept.
 It counted an agent as absent if it died up to 3 s after the loss. And it dropped a fall below an observer's reading with no word.

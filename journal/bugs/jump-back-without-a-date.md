@@ -12,7 +12,7 @@
 
 **Narrowed by the [ceiling](../ceiling.md).** Members keep order under a marker with no date. With no marker at all, the ceiling shows any jump that leaves its quantum, so under 65.5 µs is left. Closing that takes a shared write at every read, which cost 7 to 8 times `clock_gettime` with four threads. An observer leaves no record, as before.
 
-**An undated marker needs no jump to put a member below an observer.** A [soak](../ceiling-second-look.md) saw 728 µs, while the daemon was away. The ceiling's design promises observers that order only across a dated marker, and it cannot do more.
+**An undated marker needs no jump to put a member below an observer.** A [soak](../reviews/ceiling-second-look.md) saw 728 µs, while the daemon was away. The ceiling's design promises observers that order only across a dated marker, and it cannot do more.
 Take two histories with no daemon. In one, 10 s pass after the last read of any member, the agent included, and an observer then reads SYNCED. In the other no time passes, and the counter leaps by 10 s. Both end in an undated marker.
 A member sees the same counter and the same files in each, so it gives the same time. To be in order in the first, it must be 10 s ahead in the second, and could not be SYNCED within 3 s. The cure is to make the observer a member.
 

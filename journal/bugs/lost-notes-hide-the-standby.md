@@ -1,6 +1,6 @@
 # Lost notes hide the standby, or dismiss it
 
-**Found by** [the independent check of the standby](../standby-check.md), which deleted, cut and zeroed `daemon.notes`, and deleted the whole folder of regions.
+**Found by** [the independent check of the standby](../reviews/standby-check.md), which deleted, cut and zeroed `daemon.notes`, and deleted the whole folder of regions.
 
 **How it shows.** The daemon makes its other files again, but makes its notes only as it starts. No reading was wrong in any of these cases.
 

@@ -1,6 +1,6 @@
 # Many calls of `mark NAME` at once ran out of time
 
-**Found by** [a check of the promises](../release-check.md).
+**Found by** [a check of the promises](../reviews/release-check.md).
 
 **How it showed.** Each took 0.75 s of CPU beside 5,900 processes, and 110 of 128 failed.
 

@@ -37,7 +37,7 @@ At 128 rounds a second, 256 of them would need three cores for their rounds alon
 
 It filled the cores, and ended no jump sooner. Rounds that the host has no time for are late whatever was booked.
 
-**Tried: counting the agents' cores.** [A second reader](../proofs-second-reading.md) found a daemon's own core far from full as its guests slowed down. So we ran the same scenario with 56 guests on four cores, and tied the daemon to one of them. In every other run it announced all four. The runs took turns, while the VM's other load fell.
+**Tried: counting the agents' cores.** [A second reader](../reviews/proofs-second-reading.md) found a daemon's own core far from full as its guests slowed down. So we ran the same scenario with 56 guests on four cores, and tied the daemon to one of them. In every other run it announced all four. The runs took turns, while the VM's other load fell.
 
 | | rounds a second, of the median guest | jumps that were wrong for over 9 ms, of 16 | the longest, ms | dropouts | the daemon's CPU, % of a core |
 |---|---|---|---|---|---|

@@ -26,7 +26,7 @@ A stamp cannot carry its own bound: its four words are taken, in a layout that 0
 **A lost region** takes the bound from young stamps for good, since a marker may have gone with it. We thought of giving it back when an exchange confirms the stretch.
 But after a long outage that exchange only shows the clock to be within a bound that has grown wide, and a short pause would fit into that.
 
-**A ceiling that is cut short** did the same, as a [soak of the ceiling](../ceiling-second-look.md) found: one batch lost 160 bounds under a running agent. A handle took no bound from files that were lost, since an agent might have taken it back elsewhere.
+**A ceiling that is cut short** did the same, as a [soak of the ceiling](../reviews/ceiling-second-look.md) found: one batch lost 160 bounds under a running agent. A handle took no bound from files that were lost, since an agent might have taken it back elsewhere.
 But an agent that goes on first ends the page, or claims the region if it cannot reach the page. Until then a whole page knows of every stretch that was found wrong, so stamps now convert by it. `Order.SoDoesOneWhoseCeilingIsCut` and the test after it check that.
 What is left is the moment in any handover between the end of the old page and the naming of the new one.
 

@@ -39,7 +39,7 @@ In the worst quarter of a second, normal tasks got a tenth of the gaps. The slow
 | After a call, sleep off the debt | The way into that sleep takes gaps too. Normal tasks began 46% of the gaps in the worst quarter second, against 30% |
 | Refuse calls while 0.7 ms of rest is owed, and charge a turn for up to 1 ms | 67%. But busy guests beside 1 kHz loops got 40, 23 and 55 rounds a second, against 42, 44 and 54 |
 | The same, refusing only from 5 ms | Those guests lost nothing. But at 89%, on a noisy machine, there were 9, 10 and 4 stops in 8 s, against 13, 10 and 13 |
-| **Charge for every gap, by the kernel's count of the responder's waits, and refuse calls from 4 ms** | Kept. [The figures](../cheap-round-figures.md#the-second-round-of-changes) compare it with 0.7.0 |
+| **Charge for every gap, by the kernel's count of the responder's waits, and refuse calls from 4 ms** | Kept. [The figures](../reviews/cheap-round-figures.md#the-second-round-of-changes) compare it with 0.7.0 |
 
 That rule leaves a turn that fits in one gap as it was, so the case of 94% at 1 kHz stays open. With it, 24 runs of 10 s at 85% and 8 kHz had no stop, and normal tasks always had 11% or more. At 94% and 1 kHz, 31 runs of 36 had one or more, so that test now waits for up to 100 s.
 We did not take the allowance for this, since it aims at 6% for normal tasks, which is no margin.

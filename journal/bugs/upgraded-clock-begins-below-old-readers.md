@@ -1,6 +1,6 @@
 # After the upgrade from 0.5.0, the clock begins below the old readers
 
-**Found by** [a second reading of the ceiling's tests](../ceiling-second-look.md), one of which had been loosened by 0.25 s for it.
+**Found by** [a second reading of the ceiling's tests](../reviews/ceiling-second-look.md), one of which had been loosened by 0.25 s for it.
 
 **How it showed.** The gap was as long as the time since the old agent's last round: 98 s in the new test.
 

@@ -12,5 +12,5 @@
 
 **Test.** `StatisticsTest.ABootCountsTowardsTheWidestBoundOnlyIfOldHandlesMayBeLeft`.
 
-**A bound that is found wrong** was left out too, as [a later soak](../soak.md#the-traces) showed. The old model loses its bound at once, and readers have none until the next takes over. The statistics saw only the two models.
+**A bound that is found wrong** was left out too, as [a later soak](../reviews/soak.md#the-traces) showed. The old model loses its bound at once, and readers have none until the next takes over. The statistics saw only the two models.
 A wrong stretch now counts as unbounded. `StatisticsTest.TheWidestBoundIsOpenAfterABoundWasFoundWrongAndTakenBack` checks it.

@@ -1,6 +1,6 @@
 # A second reading of the proofs and attempts
 
-A bug may stay open only after a real attempt or a proof, which someone else has judged. Each name is a file in [bugs/](bugs).
+A bug may stay open only after a real attempt or a proof, which someone else has judged. Each name is a file in [bugs/](../bugs).
 The verdicts are model-labelled, by readers that wrote none of the code, from those files, their tests and the code. A file's measurements, and what it says of other programs, are taken as given unless a verdict has numbers of its own.
 
 A *proof* shows that no fix can be whole without breaking a promise, or without a new mechanism in a *finished part*. Those are the recovery from lost files, the observers' trails, consent, the members' exact order and the default timescale.
@@ -17,7 +17,7 @@ With 56 guests and a core for the daemon alone, the shipped agents slowed down a
 Left to try: go by the cores that the agents have too, and measure that on a quiet machine. It is a few lines.
 
 **fed-guest-leaps-apart-from-its-host.** It is proved for a step in the day's last seconds, and for a host that knows of no leap: chronyd sets the TAI offset only under `leapsectz`, which overrules the feed, and cotime sets no system clock.
-The plain case is a step earlier in the day, and one cure for it had been turned down on paper. Built now, it passes the marked test. Left to do: [the patch](../experiments/fed_leap/opposite.patch) must act only when the clock has really been stepped. That is some 20 lines.
+The plain case is a step earlier in the day, and one cure for it had been turned down on paper. Built now, it passes the marked test. Left to do: [the patch](../../experiments/fed_leap/opposite.patch) must act only when the clock has really been stepped. That is some 20 lines.
 
 **fed-clock-stays-set-back.** Only chronyd may set the clock, and no setting or prompt runs its timers. But a restart of chronyd breaks no promise, and was tried only behind a slow watcher that polled.
 Left to try: a timer unit with `OnClockChange=`, which restarts chronyd if the clock is still behind a moment later. That is two units and a short script, shipped as an example beside chrony.conf.

@@ -29,7 +29,7 @@ with 256 guests on the ring.
 ## After the work on precision
 
 Four more runs each, in turn, against 44702fa. No promise broke, and neither build had a dropout. The baseline keeps its own injector, which
-[loses part of the hidden delay](precision.md#the-injector-lost-part-of-its-delay), so some of the gain is a fairer test.
+[loses part of the hidden delay](../precision.md#the-injector-lost-part-of-its-delay), so some of the gain is a fairer test.
 
 | | baseline, ring | 44702fa, ring | baseline, default | 44702fa, default |
 |---|---|---|---|---|
@@ -83,9 +83,9 @@ Against the baseline, only CPU and reads from 16 threads lie outside its range i
 These got worse than in 0.2.0:
 
 - **Recovery** takes 2.5 times as long, by choice: a guest enters SYNCED only with a margin. The simulator is stricter too, since a frozen pause now freezes the agent's sleep.
-- **Error on the ring alone, and among 256 guests.** The first is [traced](precision.md#with-the-sleeping-daemon). The second is not.
-- **A read** costs about 2 ns more on family 25, which is just over its target ([read-cost.md](read-cost.md#after-trust-has-lapsed)).
-- **A hidden square wave** costs 696 ns in the model, where it cost 8 ([policy.md](policy.md)).
+- **Error on the ring alone, and among 256 guests.** The first is [traced](../precision.md#with-the-sleeping-daemon). The second is not.
+- **A read** costs about 2 ns more on family 25, which is just over its target ([read-cost.md](../read-cost.md#after-trust-has-lapsed)).
+- **A hidden square wave** costs 696 ns in the model, where it cost 8 ([policy.md](../policy.md)).
 - **`status`, `doctor` and a scrape** take 125 ms in place of 10 to 16, since they wait for one round of a guest that now runs 8 a second.
 - **`mark` and `provision`** search every process, and took 32 to 45 ms in place of 6 on a busy machine.
 

@@ -12,23 +12,23 @@ The testers of 0.6.0 left suspicions that they had no time for. This is what cam
 | `cyclictest -x` shows negative latencies | Its own fault. It gave -955 µs with no `cotime run`. After an overrun, rt-tests 2.4 moves its deadline on both by the timer's count and by the clock |
 | Python's `time.sleep` may lock by chance | It takes two steps that are right to the nanosecond, and did not happen in 31,000. The clock would step forward by under a period, within its budget, as for any loop. The false warning now takes eight equal steps. Another 30,000 sleeps gave neither |
 | A fix keeps its fourth try, however wide | Fixed: it keeps the narrowest |
-| A slow timer that locks first leads the run | Fixed by [one clock](one-clock-for-a-run.md): `fast_after_slow` |
-| A busy loop may lock onto a tick that has passed | Shown, and it lasts for several ticks. [Open](bugs/run-busy-loop-is-late-as-it-locks.md), with a proof |
-| A timerfd that is read late at 4 kHz gives up its tick | Gone with [the old reads](replaced-calls.md). An expiry that is due is given at once |
+| A slow timer that locks first leads the run | Fixed by [one clock](../one-clock-for-a-run.md): `fast_after_slow` |
+| A busy loop may lock onto a tick that has passed | Shown, and it lasts for several ticks. [Open](../bugs/run-busy-loop-is-late-as-it-locks.md), with a proof |
+| A timerfd that is read late at 4 kHz gives up its tick | Gone with [the old reads](../replaced-calls.md). An expiry that is due is given at once |
 | A closed timer still limits the others' lead | Now for 100 ms |
 | The timer's mutex inherits no priority | Fixed, with the old reads |
 | No new edge after `-EINTR` | Shown and fixed: `CycleInALoop.GivesANewEdgeAfterASignal` |
-| An observer's `missed` leaves out a pause | Shown, and [fixed](bugs/observers-cycle-forgets-its-ticks.md) |
+| An observer's `missed` leaves out a pause | Shown, and [fixed](../bugs/observers-cycle-forgets-its-ticks.md) |
 
 ## Time sources
 
 | lead | outcome |
 |---|---|
-| A slight breach misleads deadlines | [Open](bugs/slight-breach-misleads-deadlines.md) |
+| A slight breach misleads deadlines | [Open](../bugs/slight-breach-misleads-deadlines.md) |
 | A host that is locked 23 ms from its grandmaster is `healthy` | No promise names a limit. The offset is shown and exported, and is right |
-| A fed guest whose clock is set back by 5 s stays wrong for 5.7 s | Shown, and [open](bugs/fed-clock-stays-set-back.md). The cause is in chronyd |
+| A fed guest whose clock is set back by 5 s stays wrong for 5.7 s | Shown, and [open](../bugs/fed-clock-stays-set-back.md). The cause is in chronyd |
 | A rarely sampled reference clock is `lost` at times | As the manual defines it, and on the safe side |
-| With timemaster, `auto` asks only chronyd | Its answer is true, and names chronyd. Since 0.8.0 it [asks the ptp4l behind chronyd too](grandmaster-quality.md) |
+| With timemaster, `auto` asks only chronyd | Its answer is true, and names chronyd. Since 0.8.0 it [asks the ptp4l behind chronyd too](../grandmaster-quality.md) |
 | A hung chronyd passes for fed; the kernel's error does not grow in a suspend | Both were shown and fixed |
 | `CotimeGrandmastersDiffer` has no `instance` | It is about several hosts |
 | A scrape that meets the daemon's stop gets 200 with no series | True by reading, and it would raise `CotimeGuestGone`. It now fails with 500. No test forces that instant |

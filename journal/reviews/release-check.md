@@ -4,7 +4,7 @@ A tester who wrote none of the product extended [the independent check](independ
 
 ## What is promised, and what checks it
 
-[tests/audit/README.md](../tests/audit/README.md) has the whole list, with each rule. These were new:
+[tests/audit/README.md](../../tests/audit/README.md) has the whole list, with each rule. These were new:
 
 | promise | checked by |
 |---|---|
@@ -31,16 +31,16 @@ Its method is sound: it brackets every call, and shares no code with the product
 | gap | now |
 |---|---|
 | It never set `NOTIFY_SOCKET`, and it killed whole process groups, so `cotime-disk` never ran | `packaged = true` does as the units do |
-| It excused disorder between epochs after any loss with no agent. Since [the bequest](bequest.md), the manual allows that only after a cut, or if the ceiling goes with both page and region or after a jump | It excuses just those |
+| It excused disorder between epochs after any loss with no agent. Since [the bequest](../bequest.md), the manual allows that only after a cut, or if the ceiling goes with both page and region or after a jump | It excuses just those |
 | Faults that were due during a slow boot were dropped, with no word | They are dealt late |
 | An observer may be in another epoch for 3 s after any disruption, where the manual says until the clock has a bound | Unchanged |
 
-**The simulator's judge was wider than the manual,** and excused every loss with no agent. A patch that narrows it was not applied until [later](bugs/judge-excuses-any-loss-with-no-agent.md).
+**The simulator's judge was wider than the manual,** and excused every loss with no agent. A patch that narrows it was not applied until [later](../bugs/judge-excuses-any-loss-with-no-agent.md).
 Its live tests draw fresh seeds, and its soak had only 26 runs, on 2 cores each: 11 of those tests' draws with a loss near an agent's death, 5 of `lost-files`, and 10 with 42 such losses each.
 None showed any disorder. Two failed in checks that the patch does not touch, and neither was traced or repeated:
 
-- In [one](../experiments/narrow_judge/second-daemon.toml), a second daemon did not end. The regions' folder was replaced 0.25 s after its start, so we guess that it took the new folder.
-- In [the other](../experiments/narrow_judge/slow-recovery.toml), two guests took 3.02 and 3.23 s to be SYNCED. Both came back at 17.3 s, so we guess that the daemon or the machine had stalled.
+- In [one](../../experiments/narrow_judge/second-daemon.toml), a second daemon did not end. The regions' folder was replaced 0.25 s after its start, so we guess that it took the new folder.
+- In [the other](../../experiments/narrow_judge/slow-recovery.toml), two guests took 3.02 and 3.23 s to be SYNCED. Both came back at 17.3 s, so we guess that the daemon or the machine had stalled.
 
 We also thought that `Check::kUnset` lets a confined reader go back to UNSYNCED. It does not: that is `Check::kOrder`, which no loss excuses. It only lets a reader that never had a time stay without one.
 
@@ -77,7 +77,7 @@ No reading lay outside its bound or went back within an epoch, and no acknowledg
 
 - **With 64 busy guests to a core, an agent can take 3 to 5 s to start.** That happened in 13 of 568 starts. In those that we looked at, SYNCED came within 0.6 s of the page. We guess that each hand-off to a thread or a child costs a lap of the scheduler.
   Such agents also warn that a sound disk has timed out. One guest dropped out 0.6 s after it had entered SYNCED, as it got no CPU for that long.
-- **A cycle made its descriptor readable up to a period early,** so the wait held up the loop for 5 to 18 ms. That is [fixed](bugs/descriptor-rings-for-a-tick-already-given.md), and one more run of that seed had no alarm.
+- **A cycle made its descriptor readable up to a period early,** so the wait held up the loop for 5 to 18 ms. That is [fixed](../bugs/descriptor-rings-for-a-tick-already-given.md), and one more run of that seed had no alarm.
 - **`cotime mark NAME` took 0.75 s of CPU beside 5,900 processes.** 128 calls at once took 85 s, and 110 calls said that they had run out of time. So the large host uses `--all`.
 
 ## False alarms, and what was changed for them
@@ -106,11 +106,11 @@ Every run failed. No reading lay outside its bound or went back, and no dropout 
 
 | alarms | what happened | judgement |
 |---|---|---|
-| 8 of `audit_good`, in two guests | The page's folder was lost around an agent's death. Both audits said good while the starved reader was not SYNCED for 2.4 and 2.8 s, and the sealed one never again | A false good. It seems to be the limit [after a lost page](../docs/reference/audit.md#what-good-speaks-for) |
-| 3 of `fields`, in one guest | A paused guest lost its page's folder and region, with no daemon. Its readers took private epochs, then were SYNCED in the old epoch for 0.44 s | **New; cause not traced.** Their bounds held. It resembles [a known bug](bugs/synced-on-lost-files.md) |
+| 8 of `audit_good`, in two guests | The page's folder was lost around an agent's death. Both audits said good while the starved reader was not SYNCED for 2.4 and 2.8 s, and the sealed one never again | A false good. It seems to be the limit [after a lost page](../../docs/reference/audit.md#what-good-speaks-for) |
+| 3 of `fields`, in one guest | A paused guest lost its page's folder and region, with no daemon. Its readers took private epochs, then were SYNCED in the old epoch for 0.44 s | **New; cause not traced.** Their bounds held. It resembles [a known bug](../bugs/synced-on-lost-files.md) |
 | 1 of `runs_on` | Region and page's folder were lost with no agent. The starved reader, which could not follow, stood for 3.70 s | **Open.** The manual lets it stand; the check allows 2 s |
 | 10 of `left_behind` | A copy 22 ms old was written over the page, and the epoch went on. The sealed reader later followed a new timescale | The rig's: it takes the page for lost |
-| 56 of `audit_knows`, `unconfirmed`: all those of the ordinary runs | The guest's audit calls the time from a daemon's death to the dropout unknown. Those on hosts of 24 were not traced | [A stated limit](../docs/reference/audit.md), which the check lacks |
+| 56 of `audit_knows`, `unconfirmed`: all those of the ordinary runs | The guest's audit calls the time from a daemon's death to the dropout unknown. Those on hosts of 24 were not traced | [A stated limit](../../docs/reference/audit.md), which the check lacks |
 | 121 of `audit_knows`, `old_page` | Not traced | Probably the stated answer, since the sealed reader keeps a lost page open |
 
 Among 512 guests, the daemon's first restart took 3.5 s where 0.1 s was planned, and guests on own oscillators dropped out for 2 s. The check excuses a launch. We did not trace whether the rig or the daemon was slow.

@@ -11,7 +11,7 @@ Each was checked against the code, and settled for the stronger promise. Where t
 | What `disruptions` counts | The header and the glossary left out the reference or lost files | All count. So the list of what shortens `cotime_synced_until` is whole |
 | A deleted region | The manual page asked for a shutdown | Any launch will do |
 | Drop-in settings | The manual pages had only `*.toml` | `*.conf` is read too |
-| A restart of the agent is safe | It finished an upgrade from 0.5.0 under running applications | [It never does](bugs/any-stop-finishes-the-upgrade.md). The guide's steps send such a guest to its own section |
+| A restart of the agent is safe | It finished an upgrade from 0.5.0 under running applications | [It never does](../bugs/any-stop-finishes-the-upgrade.md). The guide's steps send such a guest to its own section |
 
 ## The stronger promise stays, and a bug is listed
 
@@ -20,7 +20,7 @@ Each was checked against the code, and settled for the stronger promise. Where t
 | SYNCED readings are in order, whoever takes them | An observer's, after a jump back that nobody announces. That also breaks an assumption |
 | `good` means that every application was SYNCED | The cases under "What `good` does not cover", in the audit's page |
 | SYNCED returns in 3 s on a host with no idle core | 64 busy guests to a core, loops of 80%, and 3 µs of jitter. The exception for overload was not widened to take them in |
-| A guest recovers when its device is back | [One that is plugged in again](bugs/replugged-device-is-blank.md) with no mount namespace, or after a clone's launch |
+| A guest recovers when its device is back | [One that is plugged in again](../bugs/replugged-device-is-blank.md) with no mount namespace, or after a clone's launch |
 | A stamp keeps its bound at any age | A lost region or a cut page. The library's page now also gives the limit of 16 wrong stretches, which a page of fixed size must have |
 
 ## The stronger text could not be true

@@ -39,7 +39,7 @@ only written, and cppcheck's 27 reports were all but one false.
 
 | what | why |
 |---|---|
-| `Asymmetry` has over a dozen thresholds, against the rule that one rule beats five | It moves only the estimate, never the bound. [asymmetry.md](asymmetry.md) has its trials. It is the first place to simplify |
+| `Asymmetry` has over a dozen thresholds, against the rule that one rule beats five | It moves only the estimate, never the bound. [asymmetry.md](../asymmetry.md) has its trials. It is the first place to simplify |
 | A reader that is out of descriptors, and must map a new region, makes a child process inside `cotime_now` | Without the region it would lose order at the next marker. A sandbox that kills on `clone` would kill it there |
 | The timing threads make system calls: a timer around some publications, and `open` and `mmap` for a replaced region | None waits for a disk or for another thread |
 | An idle agent looks for a deleted region only every 900 ms, unless that was voided | A wake-up costs as much as a round. An outage that loses the regions is that much longer, and is not among those that are promised to cost no dropout |
@@ -158,7 +158,7 @@ only written found none, and the search for repeated lines found only like shape
 
 | what | why |
 |---|---|
-| One responder at a time updates the translation to UTC, so one that is starved in there holds up the others' updates | Its model has a single history. Readers age the bound, so UTC goes to HOLDOVER and is not wrong. The watchdog did not notice one hung responder among four, until [0.5.0](bugs/one-hung-responder-goes-unnoticed.md) |
+| One responder at a time updates the translation to UTC, so one that is starved in there holds up the others' updates | Its model has a single history. Readers age the bound, so UTC goes to HOLDOVER and is not wrong. The watchdog did not notice one hung responder among four, until [0.5.0](../bugs/one-hung-responder-goes-unnoticed.md) |
 | A daemon that crashes within half a second of a real-time loop's start still waits for the throttle | The starving has not been noticed by then. Keep the daemon off cores whose tasks never yield |
 | Each responder has its own rate limit for a guest, so four may take four times as much | Only one listens at a time, and a shared count would cost each request a cache miss |
 | `Reader` is not split further | Mapping went to `Pair`, following to `Tracker` and sleeping to the waiter. What remains makes readings and stamps, which share one fast path |

@@ -1,23 +1,23 @@
 # The cheap round, measured beside 0.7.0
 
-The aim was that a round costs microseconds, and holds up no controller. What was kept is [spot checks](spot-checks.md), [rounds in the cycles' slack](slack.md) and [a lighter idle agent](idle-agent.md). [A new way of meeting](meeting.md) was taken out again.
+The aim was that a round costs microseconds, and holds up no controller. What was kept is [spot checks](../spot-checks.md), [rounds in the cycles' slack](../slack.md) and [a lighter idle agent](../idle-agent.md). [A new way of meeting](../meeting.md) was taken out again.
 
-1d378dc1 ran in turn with 0.7.0 (9da0c2ea), three times each, on a VM with 32 vCPUs of an AMD EPYC. A figure is the median, with the range in brackets, and misses are in **bold**. [The manual](../docs/performance.md) has the method and the other figures.
+1d378dc1 ran in turn with 0.7.0 (9da0c2ea), three times each, on a VM with 32 vCPUs of an AMD EPYC. A figure is the median, with the range in brackets, and misses are in **bold**. [The manual](../../docs/performance.md) has the method and the other figures.
 
 **Every target is missed.** CPU fell by 13 to 42%, and a sleeping loop's hold-ups over 20 µs fell from 136 to 3.
 
 | | target | 0.7.0 | now | floor | what limits it |
 |---|---|---|---|---|---|
 | an agent's CPU for a round beside loops, the daemon on a free core, µs | 15 | 134 (116 to 197) | **119** (103 to 129) | 13 to 28 | Not traced. The target is at the floor |
-| † ... the daemon free to use the loops' cores | 15 | 372 (318 to 572) | **153** (94 to 240) | 13 to 28 | Responders [stay on the loops' cores](meeting.md#the-decision) |
+| † ... the daemon free to use the loops' cores | 15 | 372 (318 to 572) | **153** (94 to 240) | 13 to 28 | Responders [stay on the loops' cores](../meeting.md#the-decision) |
 | CPU of 24 own on 8, % | half | 60 (58 to 65) | **50** (50 to 54) | 4 to 9 | Spinning and responders are nine tenths of it |
 | ... with a ring | half | 60 (60 to 65) | **51** (50 to 54) | 4 to 9 | Presumably the same |
 | ... 512 own on 32 | half, at 128 Hz | 530 (509 to 537) | **310** (283 to 316) | 85 to 184 | Both releases make only 64 rounds a second |
 | ... 1,024 shared on 8 | half | 134 (128 to 134) | **117** (111 to 118) | 11 to 23 | At 8 Hz each round is a full, cold one |
-| † six sleeping loops in 6 s: hold-ups over 50 µs | 0 | 56 (52 to 86) | **1** (0 to 6) | | Not traced; see [the slack's limits](slack.md#what-limits-the-misses) |
+| † six sleeping loops in 6 s: hold-ups over 50 µs | 0 | 56 (52 to 86) | **1** (0 to 6) | | Not traced; see [the slack's limits](../slack.md#what-limits-the-misses) |
 | † ... over 20 µs a minute, the worst loop | 1 | 260 (250 to 380) | **10** (10 to 120) | | One hold-up in 6 s counts as 10 |
 | † the longest for a loop that never sleeps, ms | 0.05 | 4.3 (4.1 to 7.4) | **3.8** (3.6 to 4.7) | 0.013 to 0.028 | Not traced here. Earlier, rounds that waited for a late daemon |
-| a boot of 1,024 own on 8, s | 2 | 2.63 (2.46 to 2.81) | **2.65** (2.62 to 3.36) | 0.37 | [Waits for the folder's lock, and for a core](where-the-time-goes.md#080) |
+| a boot of 1,024 own on 8, s | 2 | 2.63 (2.46 to 2.81) | **2.65** (2.62 to 3.36) | 0.37 | [Waits for the folder's lock, and for a core](../where-the-time-goes.md#080) |
 | † 4,096 shared on 32 | 3 s | did not finish | **did not finish** | 0.37 | See below |
 
 The floor of a round is the CPU time of an empty `nanosleep` at 128 Hz beside a busy loop, in six runs on the second VM. The floors for CPU are that times the rounds at the full rate.
@@ -27,19 +27,19 @@ The floor of a round is the CPU time of an empty `nanosleep` at 128 Hz beside a 
 ## What got worse
 
 - The worst true error in a crowd rose from 145 to 183 ns for 512, from 146 to 166 for 1,024 own, and from 137 to 159 for 1,024 shared. Beside the sleeping loops it rose from 106 to 173.
-- Ferrowind's p99 error was 295, 147 and 135 ns, against 125, 167 and 125. Its worst was 352, 255 and 245, against 285, 259 and 288. The machine was too noisy to settle that, but [virtual time](spot-checks.md#what-it-costs) shows a rise too.
+- Ferrowind's p99 error was 295, 147 and 135 ns, against 125, 167 and 125. Its worst was 352, 255 and 245, against 285, 259 and 288. The machine was too noisy to settle that, but [virtual time](../spot-checks.md#what-it-costs) shows a rise too.
 - One boot of 1,024 own took 3.36 s, and a traced one 4.38 s.
 
 ## The second round of changes
 
-Three changes came later, and [two others lost](free-core.md). One of the three was then taken back, so the rows on loops that never sleep do not hold for the release. They ran in turn with 0.7.0, three times each, on a VM of the same kind that lost under 2 s in each run. Cases ran side by side on separate cores, and none had a dropout.
+Three changes came later, and [two others lost](../free-core.md). One of the three was then taken back, so the rows on loops that never sleep do not hold for the release. They ran in turn with 0.7.0, three times each, on a VM of the same kind that lost under 2 s in each run. Cases ran side by side on separate cores, and none had a dropout.
 
 | | 0.7.0 | now |
 |---|---|---|
-| [controllers of 8 kHz](bugs/turns-tip-the-kernels-throttle.md) at 85%: normal tasks' share of a core in the worst second, % | 6.2, 12.2, 9.6 | 12.7, 13.0, 12.6 |
+| [controllers of 8 kHz](../bugs/turns-tip-the-kernels-throttle.md) at 85%: normal tasks' share of a core in the worst second, % | 6.2, 12.2, 9.6 | 12.7, 13.0, 12.6 |
 | ... at 87%: stops by the kernel in 8 s | 4, 0, 0 | 0, 0, 0 |
 | ... at 89% | 3, 4, 4, 4, 2, 8 | 0, **8**, 0, **1**, 0, **2** |
-| [the median guest's worst error](spot-checks.md#the-error-that-rose-and-why), both builds at once, ns | 24, 33, 18, 24, 25, 36 | 25, 32, 18, 28, 24, 36 |
+| [the median guest's worst error](../spot-checks.md#the-error-that-rose-and-why), both builds at once, ns | 24, 33, 18, 24, 25, 36 | 25, 32, 18, 28, 24, 36 |
 | ... the worst of 50 guests | 43, 55, 42, 43, 54, 50 | 42, 48, 39, 44, 51, **102** |
 | six loops that never sleep, in 5 s: hold-ups over 300 µs | 877, 407, 533 | 164, 78, 134 |
 | ... over 50 µs | 4,041, 4,517, 4,418 | **4,921, 4,310, 4,467** |

@@ -6,7 +6,7 @@ changes since 0.5.0, and on two older ones. They rest on the diffs, and on runs 
 
 ## The checker's rule for steps
 
-It [accuses less on purpose](bugs/judge-takes-a-catch-up-for-a-step.md). **Accepted.**
+It [accuses less on purpose](../bugs/judge-takes-a-catch-up-for-a-step.md). **Accepted.**
 
 One kind of real step now passes: a step in the 200 µs after a reader has come back, if the clock was set or held while it was away.
 That reader cannot tell it from the end of a legal catch-up. Counting the first reading only corrects the size, and a whole step is still over half of it.
@@ -49,7 +49,7 @@ The shipped scenarios and the drawn faults keep the packaged daemon's right, so 
 ## Two older changes
 
 **The lead late in a long outage,** in tests/servo/sync/leads_test.cpp (4c4ecfd). The limit rose from 201 to 701 ms, and the time to be right again from 1 to 2 s.
-That is looser, not as strict. **Accepted,** since the old limit demanded a wrong answer: a clock that has drifted 700 ms ahead within its bound cannot stand 201 ms ahead and [keep order](bugs/marker-after-long-drift-loses-order.md).
+That is looser, not as strict. **Accepted,** since the old limit demanded a wrong answer: a clock that has drifted 700 ms ahead within its bound cannot stand 201 ms ahead and [keep order](../bugs/marker-after-long-drift-loses-order.md).
 The new figure is the manual's 600 and 100 ms, the 2 s lie within the promised 3, and the case of a late agent keeps the old limits.
 
 **The floor of 4 rounds for a herd** (c0cb96f). **Accepted as it stands today.** It applies only to widened spans, and its test still catches 9 guests of 24 in step.
@@ -60,11 +60,11 @@ The floor was chosen after a live failure, though, and 5 slow guests in step go 
 
 | change | verdict |
 |---|---|
-| `Order.AHandleThatHidesItsRegionStaysSyncedInADoubleOutage` passed, and got a mark | A real loss, and a known issue. The guess that passed it left a handle [SYNCED on a lost region](bugs/bound-folder-passes-for-a-loss.md), which is worse |
+| `Order.AHandleThatHidesItsRegionStaysSyncedInADoubleOutage` passed, and got a mark | A real loss, and a known issue. The guess that passed it left a handle [SYNCED on a lost region](../bugs/bound-folder-passes-for-a-loss.md), which is worse |
 | Marks for late guests beside real-time loops, and for a crowd's boot | Against the rule. The first is fixed and its mark is off. For the second, see above |
 | A herd must also show in the times at which rounds were due | It accuses less where the machine gathered the rounds, and more where the agents did. Accepted: a planted defect is caught |
 | The sleeps of a wait are counted on a stand-in for the timer | Accepted. The count on the real timer measured the machine |
-| UTC is expected to be SYNCED from the third look, not the second | Accepted. The old test [asked for the bug](bugs/step-passes-for-steering.md) |
+| UTC is expected to be SYNCED from the third look, not the second | Accepted. The old test [asked for the bug](../bugs/step-passes-for-steering.md) |
 | The synchronizer's test of consent across a restart is gone | Accepted. tests/clock/page/test_faults_together.py restarts real agents |
 | The promises except a very wide envelope | Accepted. The bug was fixed first, and what is left follows from the settings |
 | They except an undated marker under a held alarm too | A weaker promise in place of a fix, on the argument that already covered an outage. We did not check that argument anew |
@@ -83,10 +83,10 @@ None showed in the reader's own runs.
 | the guests under quotas, 12 on 2 cores, unprivileged | 3 for each oscillator |
 | the unprivileged crowd, 128 on 2 cores | 5 for each oscillator |
 
-The author of the rules of entry saw that crowd [fail in 1 run of 6](crowds.md), with two dropouts and a recovery of 3.3 s. That is a true failure, which may show again on two cores. With 256 guests on four, 6 of 6 passed.
+The author of the rules of entry saw that crowd [fail in 1 run of 6](../crowds.md), with two dropouts and a recovery of 3.3 s. That is a true failure, which may show again on two cores. With 256 guests on four, 6 of 6 passed.
 
 So few runs rule out only frequent failures. The tests with emulated VMs were read and not run, and nothing was run under a sanitizer.
-Two open bugs of stalled exchanges, [an overshoot](bugs/clock-drifts-through-a-wide-proof.md) and [a lead](bugs/wide-bound-stands-further-ahead.md), have no excuse in any live test, so a fresh seed may show one.
+Two open bugs of stalled exchanges, [an overshoot](../bugs/clock-drifts-through-a-wide-proof.md) and [a lead](../bugs/wide-bound-stands-further-ahead.md), have no excuse in any live test, so a fresh seed may show one.
 
 ## The last changes
 
@@ -255,24 +255,24 @@ Each is compared with 0.6.0 (b732e95c), or with its first form.
 
 | | check | verdict |
 |---|---|---|
-| 1 | No avoidable dropout on the slowest live path | **Looser, and accepted.** The untraced allowance is gone, and its cause is [fixed](bugs/lucky-guest-enters-too-soon.md). But any number of early dropouts are excused if the exchanges before the entry called for it, which no agent can avoid. Any silence of 90 ms begins the 3 s again, which widens that excuse. Virtual time allows none on 100 seeds |
+| 1 | No avoidable dropout on the slowest live path | **Looser, and accepted.** The untraced allowance is gone, and its cause is [fixed](../bugs/lucky-guest-enters-too-soon.md). But any number of early dropouts are excused if the exchanges before the entry called for it, which no agent can avoid. Any silence of 90 ms begins the 3 s again, which widens that excuse. Virtual time allows none on 100 seeds |
 | 2 | The sampler on a margin of 20 ms | As strict. No unexplained lapse is allowed, and the cause has a scripted test |
 | 3 | A stall excused any step of the clock | Stricter. The steps are exact, on scripted time |
-| 4 | A bound during a slew | As strict: 40 ppm and 10 ms again, and 300 ppm too. Its price is that a first correction which no chronyd confirms passed in 0.7.0, and is now [an expected failure](bugs/unconfirmed-correction-takes-the-margin.md). A true bound comes first |
+| 4 | A bound during a slew | As strict: 40 ppm and 10 ms again, and 300 ppm too. Its price is that a first correction which no chronyd confirms passed in 0.7.0, and is now [an expected failure](../bugs/unconfirmed-correction-takes-the-margin.md). A true bound comes first |
 | 5 | The fed clock in a slew | Stricter. The mark is at 20 ppm again, and 10 ppm must pass |
 | 6 | Settings of a tight timer | Stricter: at most 2 in 100 reads, where 49 passed |
-| 7 | A loop that speeds up | **Looser, and accepted.** It gains exactly 84 ms, where the first form allowed 62. That is the guide's budget, [whose first step became free](bugs/run-falling-period-gains-time.md) |
-| 8 | Three punctual loops, and a pulse's width | **Looser, and accepted.** [One clock cannot do the first, and the second needs two answers to one call](bugs/run-second-loop-finds-itself-late.md). The lateness is now asserted exactly |
+| 7 | A loop that speeds up | **Looser, and accepted.** It gains exactly 84 ms, where the first form allowed 62. That is the guide's budget, [whose first step became free](../bugs/run-falling-period-gains-time.md) |
+| 8 | Three punctual loops, and a pulse's width | **Looser, and accepted.** [One clock cannot do the first, and the second needs two answers to one call](../bugs/run-second-loop-finds-itself-late.md). The lateness is now asserted exactly |
 | 9 | A short loop's sleep; the alarm for a slow breach | As strict. The alarm has 6 and 10 s again. The sleep's window moved from 50-100 ms to 100-144 ms with the product's aim, and is narrower. The throttle's need, for which the test is named, is asked twice over |
 | 10 | Extra ticks in drawn programs | As strict. Only the pulses that the report counted are taken off |
-| 11 | The first epoch beside a held region; a guest that may never have stopped | The dropped case is back, but as an expected failure: **looser, and accepted,** since [its fix broke plain use](bugs/first-epoch-is-used-again.md). The reversed expectation is accepted, since it can only turn good into unknown |
+| 11 | The first epoch beside a held region; a guest that may never have stopped | The dropped case is back, but as an expected failure: **looser, and accepted,** since [its fix broke plain use](../bugs/first-epoch-is-used-again.md). The reversed expectation is accepted, since it can only turn good into unknown |
 | 12 | Three fixes that were taken out | **Looser than while the fixes stood, and accepted.** Those gave a false bound, more late ticks and a false all-clear. Each test now asserts its limit. 0.6.0 had none of the three |
 
 ### Other checks that ask less
 
 | change | verdict |
 |---|---|
-| A clock whose exchanges stop after one round of a recovery may stray by 15 ms in 30 s, where 0.6.0's test allowed 1 ms | **Looser, and accepted.** [No steering has both that and no overshoot](bugs/new-crystal-outruns-the-leeway.md), and only the second is promised. The new figure is held from both sides. Its price is [a late return after an outage of 23 minutes or more](bugs/long-outage-in-a-recovery-enters-late.md) |
+| A clock whose exchanges stop after one round of a recovery may stray by 15 ms in 30 s, where 0.6.0's test allowed 1 ms | **Looser, and accepted.** [No steering has both that and no overshoot](../bugs/new-crystal-outruns-the-leeway.md), and only the second is promised. The new figure is held from both sides. Its price is [a late return after an outage of 23 minutes or more](../bugs/long-outage-in-a-recovery-enters-late.md) |
 | The slow path with an absent daemon: no late recovery on 20 hosts became at most 1 in 150 on 500 | **Looser for those 20, and accepted,** though it was changed after it failed. The rate had not moved: 99 against 95 of 40,000. A rate of 1 in 100 passed the old test one time in five, and hardly ever passes the new |
 | `audit_knows` allows `unconfirmed` for an outage in which the clock drifted by half of its first bound | **Looser, and accepted.** It follows a fix for a false all-clear, and `audit_good` is unchanged. The product doubts only a drift beyond the whole bound, so needless doubt between the two goes unseen |
 | A step of the rate may cost a round trip plus its drift, where an expected failure asked for a round trip | A weaker promise in place of a fix. The formula is tested at five steps. The 400 ms of a steered reference became a formula likewise |
@@ -280,7 +280,7 @@ Each is compared with 0.6.0 (b732e95c), or with its first form.
 | `test_dense_boot.py` and `test_dense_start.py` gave way to virtual time and a benchmark | **Objected to, and cured in part.** Nothing checked any more that real agents get there in the end. One boot of 64 does again. The start among 512 has no test, and its benchmark has not been run |
 | The test of a timescale record that lacks the steering was deleted | **Objected to, and restored.** The daemon still reads such a record, which 0.6.0 stored |
 | A guest in an earlier folder of regions was watched for 3 verdicts, not 20 s | **Objected to, and restored.** The daemon takes seconds to find a guest gone |
-| The longer trial of row 1 adds an expected failure: [a late return after a very short restart](bugs/quick-restart-meets-the-long-trial.md) | **Objection, which stands.** No old test is looser, but 0.7.0 kept the 3 s there. They were traded for fewer dropouts, which rank lower, and a fix is left to try |
+| The longer trial of row 1 adds an expected failure: [a late return after a very short restart](../bugs/quick-restart-meets-the-long-trial.md) | **Objection, which stands.** No old test is looser, but 0.7.0 kept the 3 s there. They were traded for fewer dropouts, which rank lower, and a fix is left to try |
 | The fix for an inherited watch was taken out, with a test of its own | Accepted. It made a child spin. The mark is as in 0.7.0, and now asserts that the parent's check is still right |
 | A region that is cut on a disk and put back has no test | Accepted. A cut in memory is fixed, and the mark has moved to a region that is moved aside |
 | The way back under libvirt starts from a fresh installation, and the purge meets a VM that was started, not restored | Narrower, and accepted. Two other tests go there and back, and the purge still meets a saved VM |

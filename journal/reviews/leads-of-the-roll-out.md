@@ -6,12 +6,12 @@ The testers of the roll-out, of the operator's tools and of the fixes to VMs lis
 
 | lead | where |
 |---|---|
-| `new-epoch --all` leaves a used consent for each paused VM | [An answered consent ends with its launch](bugs/used-consent-reaches-the-next-launch.md), whoever gave it |
-| A way back that is interrupted never gets its drop-in | [The link comes last](bugs/any-stop-finishes-the-upgrade.md) |
-| A power cut in mid-upgrade, or a package that was forgotten, keeps a mixed release | [interrupted-upgrade-keeps-a-mixed-release](bugs/interrupted-upgrade-keeps-a-mixed-release.md) |
-| A host's moved state folder cannot be written after the way back, as a guest's cannot | [The guide's step](bugs/way-back-lacks-two-steps.md) is for both, though only a guest's was run. test_last_release.py takes the host's package through dpkg |
-| `qualify` does not ask for SYNCED after its pause | [qualify-passes-lost-programs](bugs/qualify-passes-lost-programs.md) |
-| A stock guest with a blank device has a pmem disk, and hangs as a real-time one did | [It is treated as one](bugs/restore-after-a-blank-start-has-no-clock.md) once it has a region. Before that its flushes stay on, since a new disk of the user's is all zeros too |
+| `new-epoch --all` leaves a used consent for each paused VM | [An answered consent ends with its launch](../bugs/used-consent-reaches-the-next-launch.md), whoever gave it |
+| A way back that is interrupted never gets its drop-in | [The link comes last](../bugs/any-stop-finishes-the-upgrade.md) |
+| A power cut in mid-upgrade, or a package that was forgotten, keeps a mixed release | [interrupted-upgrade-keeps-a-mixed-release](../bugs/interrupted-upgrade-keeps-a-mixed-release.md) |
+| A host's moved state folder cannot be written after the way back, as a guest's cannot | [The guide's step](../bugs/way-back-lacks-two-steps.md) is for both, though only a guest's was run. test_last_release.py takes the host's package through dpkg |
+| `qualify` does not ask for SYNCED after its pause | [qualify-passes-lost-programs](../bugs/qualify-passes-lost-programs.md) |
+| A stock guest with a blank device has a pmem disk, and hangs as a real-time one did | [It is treated as one](../bugs/restore-after-a-blank-start-has-no-clock.md) once it has a region. Before that its flushes stay on, since a new disk of the user's is all zeros too |
 
 Two more were fixed from the reading alone. A rehearsal now takes its turn among the hooks, so it denies no start its room. And a host's pass is flushed.
 

@@ -35,11 +35,11 @@ A reading of the manual of 0.4.0 found 44 places where it promised less. This fi
 
 | # | what was closed |
 |---|---|
-| 3 to 6 | A handle's own readings never go back. See [handle-reads-below-itself](bugs/handle-reads-below-itself.md) |
-| 7 | [Private epochs](bugs/private-epochs-collide.md) do not collide, and no handle returns from one |
-| 9 | [Stamps are in order](bugs/stamps-out-of-order.md) |
-| 20 | UTC no longer [stays wrong while the daemon is down](bugs/utc-wrong-while-the-daemon-is-down.md) |
-| 21 | The host does not [count a stale guest as SYNCED](bugs/stale-guest-counted-as-synced.md) |
+| 3 to 6 | A handle's own readings never go back. See [handle-reads-below-itself](../bugs/handle-reads-below-itself.md) |
+| 7 | [Private epochs](../bugs/private-epochs-collide.md) do not collide, and no handle returns from one |
+| 9 | [Stamps are in order](../bugs/stamps-out-of-order.md) |
+| 20 | UTC no longer [stays wrong while the daemon is down](../bugs/utc-wrong-while-the-daemon-is-down.md) |
+| 21 | The host does not [count a stale guest as SYNCED](../bugs/stale-guest-counted-as-synced.md) |
 | 26 | A stop in the only exchange after a marker no longer doubles the recovery |
 | 38 | A real-time guest switches itself off after a restore, and goes on through a quiesced snapshot |
 | 44 | A stored asymmetry changes only on evidence from the path |
@@ -73,10 +73,10 @@ Each is in the README's known issues, with a test that is expected to fail.
 
 | # | bug |
 |---|---|
-| 3, 4 | Two handles can be out of order after a [jump back with no date](bugs/jump-back-without-a-date.md) |
-| 5, 6 | So they can [after a loss](bugs/handles-disagree-after-a-loss.md), and the [first epoch can come back](bugs/first-epoch-is-used-again.md) |
-| 13, 14 | [An unannounced failure](bugs/unannounced-jump-is-synced-and-wrong.md) is SYNCED and wrong for a while |
-| 17 | [A moved TSC](bugs/moved-tsc-is-seen-only-afterwards.md) is seen only afterwards |
-| 26 | [An undated leap](bugs/undated-leap-takes-twice-its-length.md) takes twice its length |
-| 38 | [A restored real-time guest](bugs/restored-real-time-guest-hangs-at-its-end.md) can still hang at its end |
-| 41 | [Nothing is saved](bugs/starved-agent-answers-no-command.md) beside a controller that never yields |
+| 3, 4 | Two handles can be out of order after a [jump back with no date](../bugs/jump-back-without-a-date.md) |
+| 5, 6 | So they can [after a loss](../bugs/handles-disagree-after-a-loss.md), and the [first epoch can come back](../bugs/first-epoch-is-used-again.md) |
+| 13, 14 | [An unannounced failure](../bugs/unannounced-jump-is-synced-and-wrong.md) is SYNCED and wrong for a while |
+| 17 | [A moved TSC](../bugs/moved-tsc-is-seen-only-afterwards.md) is seen only afterwards |
+| 26 | [An undated leap](../bugs/undated-leap-takes-twice-its-length.md) takes twice its length |
+| 38 | [A restored real-time guest](../bugs/restored-real-time-guest-hangs-at-its-end.md) can still hang at its end |
+| 41 | [Nothing is saved](../bugs/starved-agent-answers-no-command.md) beside a controller that never yields |

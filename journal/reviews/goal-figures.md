@@ -1,7 +1,7 @@
 # The goals, measured beside 0.5.0
 
 Each series ran on a fresh, quiet VM with 32 vCPUs of an AMD EPYC. A commit and release 0.5.0 (ba1bd4e) took turns, three times each, under the former's suite with `--brief --seconds 6`.
-No case that finished had a wrong reading. [The manual](../docs/performance.md) has the latest medians and the targets. [The columns](#the-columns) are explained below.
+No case that finished had a wrong reading. [The manual](../../docs/performance.md) has the latest medians and the targets. [The columns](#the-columns) are explained below.
 
 ## Release 0.6.0, at 3ea7571
 
@@ -13,14 +13,14 @@ The waits were 54, 3 and 10 s for 0.5.0, and 4, 1 and 9 s for us.
 
 ### What went wrong in these
 
-- **1,024 own oscillators on 4 cores had a dropout in every run.** No earlier series had that case, and [the work on dense boots](dense-boot.md) tried its choices on 896. We did not record when the dropouts came, or how many guests had one.
+- **1,024 own oscillators on 4 cores had a dropout in every run.** No earlier series had that case, and [the work on dense boots](../dense-boot.md) tried its choices on 896. We did not record when the dropouts came, or how many guests had one.
 - A † marks a run in which a killed daemon took over 200 ms to end. It waited for the disk, in `rq_qos_wait` or `__sync_dirty_buffer`. All five hosts shared that disk. Own oscillators then went without a daemon, so those five dropouts say little about 0.5.0.
 - With 1,024 on 4 cores, 23 to 158 of 0.5.0's programs ended early in each run, and 3 did once on 8. That is probably why one figure for CPU is absurd.
 - One crash of `512/crashes` came 0.5 to 1 s late in each of our runs, and once in 0.5.0's. The rate was still 2 a second.
 - Loops at drawn phases were held up over ten times as often as by 0.5.0.
-- `24/on-8` missed its CPU target, which it had met at 0836fba, and `cpu/24` and an agent's start were dearer than before. 0.5.0's were too, so the VM or the neighbours account for some of that. We did not measure what the [longer rounds](longer-rounds.md) add.
+- `24/on-8` missed its CPU target, which it had met at 0836fba, and `cpu/24` and an agent's start were dearer than before. 0.5.0's were too, so the VM or the neighbours account for some of that. We did not measure what the [longer rounds](../longer-rounds.md) add.
 - `cyclictest` had a p99 of 24 to 32 µs beside the other cases, where it has had under 9 alone.
-- There was no time for `512/boot`, though each other 512 begins with the same boot. Nor did we run `paths`, `loops`, `calls`, `commands`, `cpu/256` or LinuxCNC. The latest drawn paths beside 0.5.0 are in [longer-rounds.md](longer-rounds.md).
+- There was no time for `512/boot`, though each other 512 begins with the same boot. Nor did we run `paths`, `loops`, `calls`, `commands`, `cpu/256` or LinuxCNC. The latest drawn paths beside 0.5.0 are in [longer-rounds.md](../longer-rounds.md).
 
 ### Every run
 
@@ -343,7 +343,7 @@ On this VM `24/on-8` met its CPU target, and `cpu/24` took 4.3 to 5.0%. But ferr
 
 ### Programs' loops (`unchanged`, `loops`)
 
-`unchanged` runs two copies of a program at 1 kHz, in two guests, under [`cotime run`](../docs/guide/real-time.md#programs-that-cannot-be-changed). These figures are from commits 78684ca and 7a02b92. 0.5.0 has nothing of this section.
+`unchanged` runs two copies of a program at 1 kHz, in two guests, under [`cotime run`](../../docs/guide/real-time.md#programs-that-cannot-be-changed). These figures are from commits 78684ca and 7a02b92. 0.5.0 has nothing of this section.
 
 | | cyclictest | LinuxCNC | either, without `cotime run` | target |
 |---|---|---|---|---|
@@ -376,7 +376,7 @@ These ran on 8 vCPUs. A command's time in one run is the median of seven calls, 
 
 | row | | figure | target |
 |---|---|---|---|
-| `peers` | p99 error with no faults, on shared oscillators, ns. [The method](peers.md) leaves out the time to check a reading | 28 (28 to 33) | half of chrony's |
+| `peers` | p99 error with no faults, on shared oscillators, ns. [The method](../peers.md) leaves out the time to check a reading | 28 (28 to 33) | half of chrony's |
 | | the same, on own ones | 25 (24 to 27) | half of chrony's |
 | | the same, for tuned chrony | 194 (174 to 238) | |
 | `commands/1` | a scrape, ms | 1.0 (0.7 to 1.0) | |
@@ -396,12 +396,12 @@ Both releases had each goal's own weight and priority. Every host but the 512 ha
 ### What went wrong in them
 
 - **1,024 guests had dropouts in their boot.** At 0836fba, two runs of three on 4 cores had them: three and five, in seconds 2 to 4. Commit 00137aa was meant to end that on 8 cores.
-  With it, four came in one run on 4 cores, and one with own oscillators on 8. [The bug](bugs/dense-boot-outlasts-a-young-margin.md) was fixed later.
+  With it, four came in one run on 4 cores, and one with own oscillators on 8. [The bug](../bugs/dense-boot-outlasts-a-young-margin.md) was fixed later.
 - 0.5.0 never finished a boot of 1,024 on 4 cores. In its three runs, 20, 13 and 3 of its programs ended early. We did not keep their logs.
 - **Four long runs of `24/on-4` have no time for the pause.** We had let that host and `24/on-2` share one spare core. The same line would come from a guest that stayed out for 10 s, so we [ran it again](#the-missing-pauses).
-- The crash that comes [a second late](plant-load.md) is still there, in two of our six runs, and another was 327 ms late. None of 0.5.0's six was over 30 ms late. So one run had only 1.71 crashes a second.
+- The crash that comes [a second late](../plant-load.md) is still there, in two of our six runs, and another was 327 ms late. None of 0.5.0's six was over 30 ms late. So one run had only 1.71 crashes a second.
   The suite now reports a death that takes 200 ms, and it reported none. So the delay is elsewhere, and it is not confined to a series' first run.
-- A loop was held up for 14 to 42 ms in 12 runs of 27, though the watcher had other cores. We had [blamed the watcher](hold-ups.md) for most of that.
+- A loop was held up for 14 to 42 ms in 12 runs of 27, though the watcher had other cores. We had [blamed the watcher](../hold-ups.md) for most of that.
 - On ferrowind's ring alone, recovery and the median guest's error are worse than 0.5.0's. We did not trace that.
 - The code was still changing, so the series are of four commits. `goal-own` lacks `512/boot`, `512/churn` and `1024/on-4`, and its loops, 128 and 1,024 have no runs of 0.5.0. The 10 minutes are three runs of 200 s.
 
@@ -747,7 +747,7 @@ We take it that the two suites, which have a real-time priority, kept the watche
   The second series named the priority. It had no time for `512/boot`, `512/churn`, `24/on-4` and `24/on-2`, or for 0.5.0's smaller hosts. So the changelog's CPU for those compares across the series.
 - Our time limits cut off `1024/on-4` and `ferrowind` at 48 s, in all six runs, and 0.5.0's reads at 30 s, in all three. They gave no figures, and nothing is known of their readings.
 - `goal-own` and the runs of 10 minutes were not made.
-- One crash in `512/crashes` again came [a second late](plant-load.md). Neither that nor the loops' longest hold-ups were traced.
+- One crash in `512/crashes` again came [a second late](../plant-load.md). Neither that nor the loops' longest hold-ups were traced.
 
 ## The columns
 
@@ -989,6 +989,6 @@ On another VM, the long runs of 24 on 8 met their CPU target, with 6.4 to 7.1%. 
 
 | miss | what limits it |
 |---|---|
-| Dropouts of 1,024 on 4 | With 256 guests to a core, [a millisecond of work costs 300 ms of waiting](dense-boot.md), and an own oscillator's margin is under 2 s. That was traced in other runs than these |
-| An agent's threads | Both [ways to merge two](crowds-boot.md#what-it-came-to) would weaken the rescue of a starved agent |
-| A read with UTC | The translation is [about 100 instructions](read-cost.md#utc-beside-a-busy-hardware-thread). They probably cost more where two threads share a physical core |
+| Dropouts of 1,024 on 4 | With 256 guests to a core, [a millisecond of work costs 300 ms of waiting](../dense-boot.md), and an own oscillator's margin is under 2 s. That was traced in other runs than these |
+| An agent's threads | Both [ways to merge two](../crowds-boot.md#what-it-came-to) would weaken the rescue of a starved agent |
+| A read with UTC | The translation is [about 100 instructions](../read-cost.md#utc-beside-a-busy-hardware-thread). They probably cost more where two threads share a physical core |

@@ -1,7 +1,7 @@
 # An independent check of the standby
 
 The simulator and the stepped histories were written with the standby's design in mind. This check began from the manual, and shares only a mock clock with them.
-Its programs are in [experiments/standby_check](../experiments/standby_check). Repeat it before a release:
+Its programs are in [experiments/standby_check](../../experiments/standby_check). Repeat it before a release:
 
     cd experiments/standby_check
     ./strike.py BUILD LAST_RELEASE TOOLS /dev/shm/run1 --reference tai --seed 1 --everything
@@ -58,7 +58,7 @@ All of those lapses came in one run, at a load average of over 600, and at three
 | One guest's translations, for 22 ms, with a bound just over 1 µs | The machine stalled. For 0.4 s before, threads of priority 99 on all three cores were hardly ever on time, and up to 39 ms late |
 | The later translation of four stamps, in two guests | The machine stalled, by 18, 36 and 45 ms on the three cores. The limit is 20 ms between two looks |
 
-One further run ended when a new standby [was refused its dead predecessor's place](bugs/dead-standby-keeps-its-place.md), which is fixed.
+One further run ended when a new standby [was refused its dead predecessor's place](../bugs/dead-standby-keeps-its-place.md), which is fixed.
 Two more ended in the same second, when a daemon and a standby were not ready within 5 s and had logged nothing. The machine's load average was then about 600, from other work. That is the likely cause, but it was not proved, and those records were not judged.
 
 ## An operator's mishaps
@@ -67,8 +67,8 @@ Each loss was tried beside a running daemon, and with the standby alone. The dae
 
 | mishap | what happened |
 |---|---|
-| `daemon.sock` is deleted, alone or with its folder | The standby [heard of no more guests](bugs/new-socket-ends-the-briefing.md). That is fixed |
-| `daemon.notes` is deleted, cut or zeroed, or the folder is deleted, moved or mounted over | The standby is [hidden or gone](bugs/lost-notes-hide-the-standby.md) until the daemon restarts. That is open |
+| `daemon.sock` is deleted, alone or with its folder | The standby [heard of no more guests](../bugs/new-socket-ends-the-briefing.md). That is fixed |
+| `daemon.notes` is deleted, cut or zeroed, or the folder is deleted, moved or mounted over | The standby is [hidden or gone](../bugs/lost-notes-hide-the-standby.md) until the daemon restarts. That is open |
 | The folder is lost while only the standby runs | Guests have new regions, and wait for a daemon, as the manual says |
 | The ring is replaced; `provision --remove`; `mode = "poll"` with `cpu` | The standby served |
 | The sleep hook | Bounds were taken away, and came back only with a daemon, as the manual says |

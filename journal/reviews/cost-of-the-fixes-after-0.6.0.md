@@ -5,7 +5,7 @@
     scripts/bench --brief --seconds 6 goal/512/crashes goal-own/512/boot goal-own/24/on-8 goal-own/128/on-2 \
       goal-own/loops/staggered goal/reads
 
-[Performance](../docs/performance.md#method) describes the loads. No guest dropped out in any run, and the worst true error was 161 ns. A cell has all three runs.
+[Performance](../../docs/performance.md#method) describes the loads. No guest dropped out in any run, and the worst true error was 161 ns. A cell has all three runs.
 
 | | | 0.6.0 | with the fixes |
 |---|---|---|---|
@@ -28,7 +28,7 @@
 | | a controller's longest hold-up, ms | 19.4, 1.4, 1.9 | 1.5, 1.8, 1.6 |
 | a read by one thread, over `clock_gettime` | | 1.18, 1.18, 1.18 | 1.16, 1.16, 1.16 |
 
-So CPU rose by some 3 to 5% on own oscillators, and by about a tenth with 128 guests on two cores. We take the first for the responders' [look at their own wait](bugs/fast-loops-keep-guests-unserved.md), and the second for [one raised responder on each core](bugs/turns-add-up-on-a-core.md). Neither was measured by itself.
+So CPU rose by some 3 to 5% on own oscillators, and by about a tenth with 128 guests on two cores. We take the first for the responders' [look at their own wait](../bugs/fast-loops-keep-guests-unserved.md), and the second for [one raised responder on each core](../bugs/turns-add-up-on-a-core.md). Neither was measured by itself.
 A restart beside staggered loops takes about 0.1 s longer. The other differences lie within the spread of the runs.
 
 ## With exact order, and own oscillators at their full rate
@@ -56,13 +56,13 @@ The same runs were made of 43ad7caf. Again no guest dropped out. The worst true 
 | | 4 that do nothing else | 1.19, 1.21, 1.17 | 9.3, 9.8, 9.4 |
 | | 16 | 1.23, 1.24, 1.25 | 28.8, 30.6, 28.0 |
 
-[Own oscillators that keep their rate](bugs/own-oscillator-is-wrong-for-longer.md) take up to three times the CPU. Two boots missed the 3 s, in the noisiest run and on loads that are [known to miss it](bugs/busy-guests-beside-heavy-real-time-loops.md); 0.6.0 missed none here.
-Reads pay for [the exact last reading](bugs/jump-back-without-a-date.md), which all members of a guest write.
+[Own oscillators that keep their rate](../bugs/own-oscillator-is-wrong-for-longer.md) take up to three times the CPU. Two boots missed the 3 s, in the noisiest run and on loads that are [known to miss it](../bugs/busy-guests-beside-heavy-real-time-loops.md); 0.6.0 missed none here.
+Reads pay for [the exact last reading](../bugs/jump-back-without-a-date.md), which all members of a guest write.
 
 Fixes that came after 43ad7caf are not in those figures.
 
 ## At the release
 
-[Performance](../docs/performance.md) has the same comparison for f86e0b61, and for 256 and 1,024 guests at b4152ea6. The fixes since 43ad7caf added no cost that three runs can tell.
+[Performance](../../docs/performance.md) has the same comparison for f86e0b61, and for 256 and 1,024 guests at b4152ea6. The fixes since 43ad7caf added no cost that three runs can tell.
 The denser hosts show one that the earlier series did not try: 1,024 own oscillators on 8 cores boot in 3.04, 4.38 and 2.64 s, where 0.6.0 took 1.92, 2.13 and 2.12. We take it for their full rate of rounds, which nearly doubles the CPU there, but did not measure that alone.
 Beside staggered loops, a controller is held up for over 50 µs nearly twice as often.

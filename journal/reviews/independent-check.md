@@ -305,7 +305,7 @@ It had 2.76 billion readings and 27,973 acknowledged saves. The slowest recovery
 - **The stated limit of a page deleted while no agent ran** was met by two guests, in 14 episodes of a thread. They went back by at most 7.6 and 7.4 ms. One new handle also read UNSYNCED, for 2 ms.
 - Nothing else was broken, and the limit of a new region was not met.
 
-**The breach was not fixed: it is now a [stated limit](../docs/internals/clock-page.md#order-across-a-jump).** The check still fails on it.
+**The breach was not fixed: it is now a [stated limit](../../docs/internals/clock-page.md#order-across-a-jump).** The check still fails on it.
 An unbounded agent takes a host's time that has changed since its last look for the present, though it may be up to 1 s old.
 The next marker then puts the clock ahead by that age. `stale-host-time.toml` makes the age 0.5 s, and the clock led by 0.5 s; with 0.2 s it led by 0.2 s. Seven earlier schedules did not show it.
 Those readings were unbounded and in order, and SYNCED was back in time. But the manual then said only that the clock stands at the marker's date plus the bound.
@@ -395,7 +395,7 @@ Nearly all of it needed a lost file and at least one more fault.
 | A guest scribbled on its region, and a copy replaced that file. Its agent then refused the region for good | | **open** at round 13 |
 | Once, a daemon's restart of 390 ms on a full host cost a guest a dropout | 0.2 s | before the daemon had several responders; not since |
 
-A few `CotimeGuestRebooted` alerts were missing in rounds 3, 5 and 7, on hosts that also had breaches. They were [traced later](monitoring.md#reboots-that-no-scrape-saw).
+A few `CotimeGuestRebooted` alerts were missing in rounds 3, 5 and 7, on hosts that also had breaches. They were [traced later](../monitoring.md#reboots-that-no-scrape-saw).
 
 
 ### Checks that were changed
@@ -454,12 +454,12 @@ No reading went back or lay outside its bound, and none of 79,086 acknowledged s
 - **One lost page was counted up to three times.** Three threads of one handle followed at once, and those that lost the race counted the disruption again, up to 55 ms later.
   One such count fell just before a wait's first reading, so the wait returned LATE with a higher count than its caller had seen. `4c608bf` counts only while the handle is still on the old page. A window of a few instructions remains.
 - **Five clocks stood for 4.9 to 6.6 s, unbounded.** The guests were marked in a pause, with their agents dead. The regions were deleted 20 ms after the agents were launched again.
-  The daemon was stopped, ran for half a second, and was then dead for 5.7 s. This is the limit that [the manual states](../docs/internals/clock-page.md#a-lost-page-or-region). It is **open,** and the check still fails on it.
+  The daemon was stopped, ran for half a second, and was then dead for 5.7 s. This is the limit that [the manual states](../../docs/internals/clock-page.md#a-lost-page-or-region). It is **open,** and the check still fails on it.
 - **`cotime mark` exited 0, and missed the readers of 11 guests.** Their pages were deleted, their agents killed and the daemon restarted, and a copy replaced each region.
   The copy still said that an agent had led the readers over, as one had at an earlier loss. So the tool left the readers' own region alone. One guest stayed SYNCED through three markers,
   and had its dropout 25 s after the first. Its counter ran on, so no reading was wrong, but a frozen counter would have made them so. `copied-region.toml` shows it in 20 s. It is **open.**
 - **A mixed host had six dropouts with no fault, and five recoveries of 3.4 to 6.4 s.** In each, both the agent and the daemon were those of 0.3.0. That VM had lost 6% of its time to its neighbours.
-- **Five `CotimeGuestRebooted` alerts were missing,** after a power cut at second 38. The rule needs a scrape at which the count of rounds has fallen. [There was none, since the guests had already run more rounds than before](monitoring.md#reboots-that-no-scrape-saw). It is fixed.
+- **Five `CotimeGuestRebooted` alerts were missing,** after a power cut at second 38. The rule needs a scrape at which the count of rounds has fallen. [There was none, since the guests had already run more rounds than before](../monitoring.md#reboots-that-no-scrape-saw). It is fixed.
 
 Three findings that were open at round 13 did not come again, but nothing was changed for them: the guest that nobody vouches for, and the two agents that ended.
 
@@ -488,7 +488,7 @@ Two boots of 256 own oscillators took 3.85 and 3.02 s, on a VM that lost 1.6 and
 `cotime mark` now tries the readers' old region before it believes a claim, so as root it reaches them after a copy has replaced their region. Without root it could still exit 0 there, until a handover was tied to its file's number. No whole round was run on those changes.
 
 One live run of random faults (`tests/sim/live/test_random_faults.py`, seed 2348785033) then went back by 14 ms. The agents were dead, the guests were paused, their regions were cut to nothing,
-and the counter jumped back by 20 ms. By reading, the marker went to a region that the readers do not map. [last-races.md](last-races.md) has the fix, and those of the other findings that are marked open above.
+and the counter jumped back by 20 ms. By reading, the marker went to a region that the readers do not map. [last-races.md](../last-races.md) has the fix, and those of the other findings that are marked open above.
 
 ## The rounds on the final code
 
@@ -557,7 +557,7 @@ No reading was outside its bound, and none ran backwards but by `handles-disagre
 
 | what the check said | runs | what it was |
 |---|---|---|
-| `no_leap_ahead` by 7 s, and `recovery_3s` | 1 | [A bug, still open](bugs/copied-region-of-another-timescale-leaves-a-lead.md) |
+| `no_leap_ahead` by 7 s, and `recovery_3s` | 1 | [A bug, still open](../bugs/copied-region-of-another-timescale-leaves-a-lead.md) |
 | `fields`, after a copy was written over the page | 4 | A bug, now fixed: handles followed to the stale file, and the agent could miss the copy |
 | `fields`, after a copy was written over the region | 2 | Intended, and now in the manual: a handle comes back from its private epoch. The check allows just that |
 | `synced_until` and `fields`, after a pause with no daemon and no region | 1 | A new bug of that day, now fixed |
@@ -565,7 +565,7 @@ No reading was outside its bound, and none ran backwards but by `handles-disagre
 | `no_leap_ahead` by 60 ms, on a page that a copy 11 s old was written over | 1 | Readers allow 1% from the last round that they know of. The check now does too, up to 100 ms |
 | `no_leap_ahead` by 84 ms, for a sealed reader on a page that no agent could reach | 1 | **Not traced.** It stood 209 ms ahead, with no bound. Seed 613361618 |
 | `left_behind` | 7 | The check: a new timescale begins an epoch on the same page, and a cut file may live on |
-| `runs_on` | 2 | The check, for a handle that was cut off while it stood. The other was [a bug](bugs/stranded-handle-stands.md) |
+| `runs_on` | 2 | The check, for a handle that was cut off while it stood. The other was [a bug](../bugs/stranded-handle-stands.md) |
 
 **No test runs a drawn schedule.** One of those bugs is open and one breach is untraced, so such a test would fail now and then. Only 13 seeds ran on the final check.
 `audit_upsets` deals each kind once instead, on a fixed schedule. It leaves out the copies that are written over a file in place.

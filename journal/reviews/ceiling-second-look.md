@@ -1,11 +1,11 @@
 # A second look at the ceiling: a soak, and its changed tests
 
-The [ceiling](ceiling.md) had been soaked for only two minutes, by its authors, and it changed about a hundred files of tests and checks. So a tester who wrote none of it soaked it and read the changes.
+The [ceiling](../ceiling.md) had been soaked for only two minutes, by its authors, and it changed about a hundred files of tests and checks. So a tester who wrote none of it soaked it and read the changes.
 
 ## The soak
 
 A real daemon served 8 or 12 guests on three cores of a busy machine. Each guest ran three programs: as root, as a member by its group, or as an observer. Each reading lay between two of the reference.
-The build had [streams](streams.md) and the earlier entry into SYNCED.
+The build had [streams](../streams.md) and the earlier entry into SYNCED.
 
 | seed | seconds | kinds of fault | faults | readings, in millions | slowest recovery | found |
 |---|---|---|---|---|---|---|
@@ -30,9 +30,9 @@ The build had [streams](streams.md) and the earlier entry into SYNCED.
 
 1. `disruptions` does not rise as a handle leaves a private epoch. Every observer meets that after a marker. The manual says so, and the later runs allowed it. A program that watches only the count sees the first change of epoch, but not the second.
 2. Twice a member read below an observer's SYNCED reading, by 728 and 37 µs, at an undated marker while the daemon was away. The manual listed that only for a jump, and there was none. Its limit is now worded for any undated marker.
-3. A cut ceiling [takes the bound from young stamps](bugs/stamps-lose-their-bound-before-a-handover.md). That was known only of the page and the region, where the soak saw it too.
+3. A cut ceiling [takes the bound from young stamps](../bugs/stamps-lose-their-bound-before-a-handover.md). That was known only of the page and the region, where the soak saw it too.
 
-Findings 1 and 3 have since been fixed, and 2 is [a proved limit](bugs/jump-back-without-a-date.md). For 1, a bit in the handle's count notes the private epoch. The quick read already compares that count, so it has no more to do.
+Findings 1 and 3 have since been fixed, and 2 is [a proved limit](../bugs/jump-back-without-a-date.md). For 1, a bit in the handle's count notes the private epoch. The quick read already compares that count, so it has no more to do.
 
 The soak did not try unmarked jumps, consents, alarms, snapshots or VMs.
 
@@ -65,7 +65,7 @@ Three containers had the clock's folder, read-only, and no `/proc` or `/dev`. Th
 
 The rewritten tests of consent were not read.
 
-We tried `Stress.ReadersFollow...` with private readings held to the others again, and 70,977 of 1.9 million were lower. That was [a real loss against 0.5.0](bugs/handles-disagree-after-a-loss.md), and is fixed.
+We tried `Stress.ReadersFollow...` with private readings held to the others again, and 70,977 of 1.9 million were lower. That was [a real loss against 0.5.0](../bugs/handles-disagree-after-a-loss.md), and is fixed.
 We first took the size of those falls, up to 18 s, for a second bug. It comes from the rig, which moves the counter on by 262 µs at each publication.
 
 ## Promises that were reworded

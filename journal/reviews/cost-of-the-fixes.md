@@ -27,12 +27,12 @@ The three rows ran side by side, each on its own cores. Every run is listed, in 
 
 In the second run with the fixes, the VM's CPUs waited 5.2 s in all for the cloud's. In the other five they waited under 1 s.
 
-The reads pay for [each handle's mark](../docs/internals/clock-page.md#a-handles-mark), which is one compare-and-swap on a line that all the handle's threads share. We had guessed "much more" for 16 threads, and it is 28 times. They read without a pause, which no sampler does, but a real-time thread should not share its handle with such a loop.
+The reads pay for [each handle's mark](../../docs/internals/clock-page.md#a-handles-mark), which is one compare-and-swap on a line that all the handle's threads share. We had guessed "much more" for 16 threads, and it is 28 times. They read without a pause, which no sampler does, but a real-time thread should not share its handle with such a loop.
 Boots and CPU did not change by more than the runs differ.
 
 ## Again at e626ced
 
-The method was the same. By then a stamp was a whole read, and each call took a [recovery slot](bugs/library-needs-static-tls.md) by a second compare-and-swap.
+The method was the same. By then a stamp was a whole read, and each call took a [recovery slot](../bugs/library-needs-static-tls.md) by a second compare-and-swap.
 
 | | 0.4.0 | with the fixes |
 |---|---|---|
@@ -77,4 +77,4 @@ The method was the same, and these are the figures that the manual gives.
 | ... the same, shared at `auto` | 176, 258, 146 | 262, 234, 292 |
 
 In the runs with the fixes, the VM's CPUs waited 12, 24 and 6 s for the cloud's, and in the others 1 to 6 s. The two slow reads came in the first two of those, so they may be the machine's.
-A boot of 256 guests [was measured apart](bugs/crowd-boots-late.md).
+A boot of 256 guests [was measured apart](../bugs/crowd-boots-late.md).

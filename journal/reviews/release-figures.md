@@ -2,7 +2,7 @@
 
 The runs on one 32-vCPU VM are of 6524495, and those on 8-vCPU VMs of d1c26ee. The product differs between the two only for a guest that nobody vouches for, which no benchmark has.
 After them, one function of the clock was split with no change of behaviour, and the checker's rule for herds changed.
-Both releases ran this release's suite. It now gives each guest a folder of its own, [which shortens a boot](tails.md#boots-that-were-queues-for-a-lock), so these boots cannot be compared with the earlier ones below.
+Both releases ran this release's suite. It now gives each guest a folder of its own, [which shortens a boot](../tails.md#boots-that-were-queues-for-a-lock), so these boots cannot be compared with the earlier ones below.
 
 ## In turn with 0.3.0
 
@@ -49,7 +49,7 @@ No reading was wrong. "Never" means not within 8 s. The column for 88e7d8e is fr
 
 These are worse than 0.3.0 in every run:
 
-- **An idle host's CPU,** by 37% with 24 guests and 19% with 256. [tails.md](tails.md#what-did-not-yield) has what we tried. On the 8-vCPU VMs the gap is wider, as the `peers` row below shows.
+- **An idle host's CPU,** by 37% with 24 guests and 19% with 256. [tails.md](../tails.md#what-did-not-yield) has what we tried. On the 8-vCPU VMs the gap is wider, as the `peers` row below shows.
 - **Recovery on quick paths,** by 22 ms on own oscillators, and by 60 ms after a boot on either kind. It stays under 250 ms. Each of the four responders slept 8 ms to measure the counter's rate, so a daemon first served after 42 ms, not 17.
   464080d measures it once, and serves after 20 ms. Five more runs in turn gave 150, 157, 324, 1,484 and 423 ms on own oscillators, against 158, 171, 165, 1,897 and 1,985.
   On shared ones they gave 215, 200, 305, 732 and 331, against 237, 204, 160, 1,776 and 2,334. In each run of over 300 ms, the VM's CPUs had waited 97 to 249 s for their host; in the others, under 0.1 s.
@@ -151,7 +151,7 @@ Values are in run order. The old releases ran 10 s under load, and the baseline 
 At 099cc8f, one ten-minute run of each full host had one dropout, of 0.7 s, on 2 cores with own oscillators. At 4c608bf, 3 of 528 recoveries on 2 cores took over 3 s, and the slowest 3.9 s.
 
 At 567a7d1, one run each: `reads`, `peers`, `outage/daemon`, `paths`, `cpu/256` and the commands. `peers` ran through, so its earlier failures were the time limit that we had set, most likely.
-Shared ferrowind had a p99 of 109, 107 and 223 ns in three runs, and 239 in one before. 0.3.0 had 101 to 117 in six. So the usual run is level with 0.3.0, and about one in three has a guest with twice the error. [tails.md](tails.md) traces that.
+Shared ferrowind had a p99 of 109, 107 and 223 ns in three runs, and 239 in one before. 0.3.0 had 101 to 117 in six. So the usual run is level with 0.3.0, and about one in three has a guest with twice the error. [tails.md](../tails.md) traces that.
 
 ## Release 0.3.0
 
@@ -166,12 +166,12 @@ Unless stated, every row was measured at commit 5b42fe6. The release adds three 
 virtual time, and parts of `recovery`, `hidden` and `uneven`; ranges cover both commits. Only the model's silent row was measured after the third, at 0702cd1.
 
 Settings are the defaults unless a row says otherwise, and guests are processes. A figure is the worst guest's, as the range of three or more runs with fresh seeds. Misses are in **bold**.
-True error is taken at the far end of a [bracket](checker.md#the-rules-in-force), so even a perfect clock shows 41 to 90 ns at p99 and 120 to 130 ns at worst.
+True error is taken at the far end of a [bracket](../checker.md#the-rules-in-force), so even a perfect clock shows 41 to 90 ns at p99 and 120 to 130 ns at worst.
 No reading was wrong in any run. Recovery broke its promise once in `ferrowind`, and in a crowd on too few cores; each is told under its table.
 
 ### A plant's host through its faults (`ferrowind`)
 
-[ferrowind.toml](../scenarios/ferrowind.toml) takes 24 guests through stalls, a saturated ring, a crash, pauses and a 6 s outage. It declares floors just
+[ferrowind.toml](../../scenarios/ferrowind.toml) takes 24 guests through stalls, a saturated ring, a crash, pauses and a 6 s outage. It declares floors just
 under the delays that it injects. An installation declares none by default, which turns half the path's asymmetry into error; those rows have no error target.
 
 | oscillator and rate | paths | dropouts | outside SYNCED, s | p99, ns | worst, ns | median bound, ns | SYNCED again, ms |
@@ -197,7 +197,7 @@ An own oscillator drops out in the 6 s outage, as it must. Avoidable dropouts, w
 **One run broke the promise of 3 s:** on the ring alone without floors, a guest was outside SYNCED for 4.2 s while the ring was saturated, and at least one more was too slow as well.
 It had 4 cores, and the VM's CPUs waited 324 s in that minute. We have not traced it; the commit was 524324b and the seed 2080249172. The second dropouts are of that minute too, and every recovery of over 400 ms came in a run whose CPUs waited over a minute.
 
-Errors miss their targets in two ways. A saturated ring delays the daemon's stamps by more than it can time, which moves every guest on the ring alone by [50 to 90 ns](precision.md#with-the-sleeping-daemon).
+Errors miss their targets in two ways. A saturated ring delays the daemon's stamps by more than it can time, which moves every guest on the ring alone by [50 to 90 ns](../precision.md#with-the-sleeping-daemon).
 And one guest's path now and then turns lopsided for a second or more, which its bound shows.
 
 ### Outages (`outage`, `long-outage`, `virtual-hour`, `holdover`)
@@ -234,7 +234,7 @@ After the fifth minute the daemon did not grow, and an agent grew by 4 KiB at mo
 ### chrony and ptp4l (`peers`)
 
 24 clients with no faults, 10 s each in turn, in one run on the same 8 cores. The peers run at 128 Hz over veth pairs. The targets are half the best peer's p99, and to sync no later than the quickest.
-The peers' errors carry no bracket, so cotime's are from its middle. ptp4l runs free, so its figure is of raw samples. [The method](peers.md) has the rest.
+The peers' errors carry no bracket, so cotime's are from its middle. ptp4l runs free, so its figure is of raw samples. [The method](../peers.md) has the rest.
 
 | | p99 error, ns | time to sync, ms | CPU in all, % |
 |---|---|---|---|
@@ -327,7 +327,7 @@ On the VM of family 26 the ratio was 0.99 to 1.00, in one run at commit b7affe5.
 
 ### Actuators (`actuator`, `skew`)
 
-The target is within 1 µs of a spin loop in the same run. The p99 is the length of one interruption by the kernel or the hypervisor, [for either contender](actuator-wait.md#the-tail-is-the-machines).
+The target is within 1 µs of a spin loop in the same run. The p99 is the length of one interruption by the kernel or the hypervisor, [for either contender](../actuator-wait.md#the-tail-is-the-machines).
 
 | lateness | p50, ns | p99, µs | over 1 µs late, % | CPU, % |
 |---|---|---|---|---|
@@ -366,7 +366,7 @@ These judge logic, and predict no machine. They use own oscillators, and ran onc
 | 2,000 drawn paths, 25 s each | 0 | 1,061 to 1,101 | 2,087 to 2,610 | 858 to 860 | 25 |
 | 400 hosts of 24 guests, 10 min of random faults | 0, **2** | 400 | 1,451 to 1,732 | 888 to 890 | 50 to 57 |
 
-Both draw outages longer than an own oscillator can ride out, and some drawn paths never allow a proof. Over many more draws, about one path in 5,000 has an avoidable dropout; [the seeds are listed](policy.md).
+Both draw outages longer than an own oscillator can ride out, and some drawn paths never allow a proof. Over many more draws, about one path in 5,000 has an avoidable dropout; [the seeds are listed](../policy.md).
 
 The model has 128 Hz, +50 ppm, and each way 300 ns plus an exponential of mean 100 ns; figures are the worst of 5 seeds. The peers' figures were taken beforehand
 under clknetsim, with one exchange a round and other seeds, and the suite does not repeat them.
@@ -393,7 +393,7 @@ Ten minutes of 24 guests take 9.47 to 13.3 s to simulate with 400 events, and 9.
 | revert or live migration, 10 times each | 0.20 to 0.31 |
 | a marked stop, a daemon's restart, a guest's suspend | 0.15 to 0.20 |
 
-With the shipped [chrony configuration](../docs/guide/chrony.md), an emulated guest's system clock stayed within 143 ns of cotime's UTC, by comparisons good to about 270 ns. It was back within 1 µs
+With the shipped [chrony configuration](../../docs/guide/chrony.md), an emulated guest's system clock stayed within 143 ns of cotime's UTC, by comparisons good to about 270 ns. It was back within 1 µs
 0.89 s after a marked pause (`tests/daemon/utc/test_chrony_in_vm.py`, once, at commit 880e8e6).
 
 ### One Prometheus for 400 hosts

@@ -41,7 +41,7 @@ These are still open. Each came once in the whole soak:
 
 | test | rate | at fault | cause |
 |---|---|---|---|
-| `cases/learned-ramp` | 26 of 1,150 replayed guests, even with the first of two cures | product | See [asymmetry](asymmetry.md#judging-by-an-earlier-line) |
+| `cases/learned-ramp` | 26 of 1,150 replayed guests, even with the first of two cures | product | See [asymmetry](../asymmetry.md#judging-by-an-earlier-line) |
 | `hard/slow-path`, entered too soon | 8 of 87 runs, nearly all with stolen time | checker | See below |
 | `ferrowind`, still proved | 2 of about 140 runs | product, probably | See below |
 | a full host with quotas: one guest never starts | 4 of 60 boots; 0 of 120 since | simulator | A loop that was only just starting missed the one SIGSTOP. It kept its group over quota, so the agent lay stopped |
@@ -50,7 +50,7 @@ These are still open. Each came once in the whole soak:
 
 **The slow path.** There SYNCED rests on the rounds that run near the daemon, with a margin of about 100 ms. The checker asked whether the median round trip of the last 250 ms had risen by 100 ns.
 In 109 dropouts that came within 2 s of an entry, that missed 6. The lower quartile of the last 100 ms had risen by at least 259 ns in every one. Chance moves it by tens of nanoseconds, so the machine really had slowed.
-Asking the guest for more room was the other choice, but [that](policy.md) keeps a steady path out of SYNCED.
+Asking the guest for more room was the other choice, but [that](../policy.md) keeps a steady path out of SYNCED.
 
 **Still proved.** A guest left SYNCED in an outage while the checker could prove 900 ns. As a rule the checker then has 971 to 982. The agent threw a stalled exchange away whole, while the checker used its quick message.
 With ten times the stalls, the checker's least figure in 576 dropouts was 955 ns, and 966 once the agent kept that message. We never caught the failure itself with a trace, so this is only its likely cure.
@@ -91,13 +91,13 @@ The machines had no QEMU, clang, Spin, chrony or Prometheus, so the tests that n
 
 ## The open seeds, run again after 0.4.0
 
-Each was run once on 0.4.0 and once with [a mark in each handle](bugs/handle-reads-below-itself.md). All held on both, so a seed fixes the schedule but not the race. These causes are read from the schedules.
+Each was run once on 0.4.0 and once with [a mark in each handle](../bugs/handle-reads-below-itself.md). All held on both, so a seed fixes the schedule but not the race. These causes are read from the schedules.
 
 | seed | likely cause |
 |---|---|
 | 394405850 | The daemon was dead from 15.7 s, the regions were remounted at 19.0 s, and counters jumped back by 115 ms at 21.1 s. That marker has a date only if the agent copied the reference into its new region, which 0.4.0 does. Without one, each handle now stands at its mark |
-| 818062148 | Guests 0 and 1 lost their region inside a pause, with the daemon dead, and their page inside the next. The second marker met a clock with no bound, which stands ahead by its tie's allowance. A like history did show [a wrong tie](bugs/cut-region-spoils-the-tie.md), but after a cut. It has [since been reproduced](bugs/lead-after-two-pauses-and-lost-files.md) |
-| 3513871168 | Guest 3 lost its region inside a pause, and again at 24.4 s, and guest 4 at 20.2 s, just before the daemon's return. [A test has since confirmed](bugs/dropped-withdrawal-is-forgotten.md) the guess above |
+| 818062148 | Guests 0 and 1 lost their region inside a pause, with the daemon dead, and their page inside the next. The second marker met a clock with no bound, which stands ahead by its tie's allowance. A like history did show [a wrong tie](../bugs/cut-region-spoils-the-tie.md), but after a cut. It has [since been reproduced](../bugs/lead-after-two-pauses-and-lost-files.md) |
+| 3513871168 | Guest 3 lost its region inside a pause, and again at 24.4 s, and guest 4 at 20.2 s, just before the daemon's return. [A test has since confirmed](../bugs/dropped-withdrawal-is-forgotten.md) the guess above |
 
 ## Recorded histories before 0.8.0
 
@@ -120,17 +120,17 @@ In all but the last, no reading was outside its bound, no handle went back, and 
 
 | alarm | what the records show | verdict |
 |---|---|---|
-| `widest_bound`, 918276, guests 5 and 12 | Each had readings with no bound just as the agent found a leap: at 37.790 s and 8.310 s. The next ones had the leap's size as their bound, and so had the metric. A model that is found wrong loses its bound at once, but the next takes over a moment later | **The product's.** [Fixed](bugs/widest-bound-forgets-a-lost-folder.md) |
+| `widest_bound`, 918276, guests 5 and 12 | Each had readings with no bound just as the agent found a leap: at 37.790 s and 8.310 s. The next ones had the leap's size as their bound, and so had the metric. A model that is found wrong loses its bound at once, but the next takes over a moment later | **The product's.** [Fixed](../bugs/widest-bound-forgets-a-lost-folder.md) |
 | `short_outage`, 918276, guest 19 | Three jumps of about 6 µs passed for changes of rate, and each made the envelope four times as wide. Its status showed a step of 4 ppm after the second. The scraped margin fell from 1.9 s to 0.62, 0.18 and 0.05. A pause of 64 ms then outlasted it | The checker's. The 400 ms need the default envelope |
 | `found_wrong`, 918276, guest 14 | The counter leapt by 8.9 ms at 47.64 s, while the agent was down from 47.34 to 52.68 s. Readings were 8.87 ms off until 52.69 s, and the audit has just that stretch. The question's window cut it to start at 52.28 s, and the checker looked for a jump only within 1 s of that | The checker's |
 | `cause contradiction`, 918276, guest 2 | The counter leapt at 14.88 s with the agent down, and the next agent found that at 17.41 s. The checker looks only 1.5 s back | The checker's |
-| `cause region_deleted`, 885320, guests 2 and 5 | Their regions were deleted in reboots at 12.1 and 47.5 s. A host's `cotime status` was running from 11.8 to 17.7 s and from 47.0 to 63.6 s. A region that [anybody keeps for a second](bugs/deleted-region-passes-for-a-shutdown.md) counts as a running guest's. A `status` that we stopped for 2.6 s gave the same cause, also on 0.7.0 | A limit of the product. A shutdown is logged as unplanned |
+| `cause region_deleted`, 885320, guests 2 and 5 | Their regions were deleted in reboots at 12.1 and 47.5 s. A host's `cotime status` was running from 11.8 to 17.7 s and from 47.0 to 63.6 s. A region that [anybody keeps for a second](../bugs/deleted-region-passes-for-a-shutdown.md) counts as a running guest's. A `status` that we stopped for 2.6 s gave the same cause, also on 0.7.0 | A limit of the product. A shutdown is logged as unplanned |
 | The same, 918276, guest 15 | The region was deleted at 54.3 s. The times of `status` were not kept in that run, but the loop that runs it gave no scrape from 52.2 to 56.8 s | The same, by inference |
 | `audit_knows old_page`, 264817, guests 0 and 2 | Both were launched again on an empty folder while the daemon was down, which counts as a lost page. The search for holders rests about 5 ms for each of some 600 processes. `status` still had `old_page_in_use` at 73 and 78 s, and both folders were rid of `clock.old-*` by the end | As the manual says. The doubt lasted over 18 s on this machine |
 | `trust_ended_early`, 550101, guest 13, and 264817, guest 5 | Both cycles had a limit of 300 ns. The bound was 548 and 421 ns, 12 and 14 ms after a new agent began, on a proof that was 0.2 to 0.3 s old. The exchanges themselves were not kept, so we rebuilt the case: see below | Allowed after a new exchange |
 | The same, 264817, guest 21 | The cycle was on UTC and the daemon was dead. It was refused at 50.4164 s, and readers met a marker by 50.4167 s. With no daemon, `cotime mark` withdraws a settable host's time just before it raises the marker, and that ends the line to UTC. We saw that gap in 1 of 10 trials, of 30 µs, and in 2 of 10 on 0.7.0 | The marker's own first step. The checker waits for `disruptions` to rise |
-| `below_synced`, 417653, in 10 guests | All 29 readings were unbounded, in a private epoch after a loss, and not below the thread's run before. 24 were under 7 ms low. The other five were 39 ms to 1.9 s low, in guests 22 and 23, each by no more than its agent had been dead | [A listed limit](../docs/internals/clock-page.md#limits) |
-| `stamp_lost`, 417653, in 5 guests | In guests 12, 14 and 17, the stamps were from the last 6, 94 and 9 ms before a pause in which the region was lost. The others, in guests 14, 19 and 20, were from the last 12 ms of an agent or from its absence, in which the page was lost. Guest 19's new agent took 0.5 s to start, as its log shows | [The known limit](bugs/stamps-lose-their-bound-before-a-handover.md): no exchange had confirmed them |
+| `below_synced`, 417653, in 10 guests | All 29 readings were unbounded, in a private epoch after a loss, and not below the thread's run before. 24 were under 7 ms low. The other five were 39 ms to 1.9 s low, in guests 22 and 23, each by no more than its agent had been dead | [A listed limit](../../docs/internals/clock-page.md#limits) |
+| `stamp_lost`, 417653, in 5 guests | In guests 12, 14 and 17, the stamps were from the last 6, 94 and 9 ms before a pause in which the region was lost. The others, in guests 14, 19 and 20, were from the last 12 ms of an agent or from its absence, in which the page was lost. Guest 19's new agent took 0.5 s to start, as its log shows | [The known limit](../bugs/stamps-lose-their-bound-before-a-handover.md): no exchange had confirmed them |
 | `cause guest_rebooted`, 417653, guest 0 | The agent died at 34.8 s, and page and region were lost at 39.8 s, so the next agent counted afresh. The line has no length, so the checker did not look as far as the loss | The checker's. It accepts that cause after a loss |
 
 **Trust after a restart.** We marked guests, restarted their agents 60 ms after SYNCED, and watched a cycle with a limit of 300 ns.
