@@ -150,7 +150,7 @@ event = [{kind = "delay", where = "hidden", direction = "to_host", ns = 700, jit
     assert {name for name, promise in promises.items() if promise["breaches"]} <= {"recovery_3s"}
     recovery = promises["recovery_3s"]
     assert recovery["checked"] == 500 * 4 * 2
-    assert recovery["breaches"] <= 2 * recovery["checked"] / 300  # The README says about one in 300.
+    assert recovery["breaches"] <= 2 * recovery["checked"] / 300  # As docs/known-issues.md says.
     with the_bug():
         assert recovery["held"]
 
@@ -218,7 +218,7 @@ def test_a_clock_that_has_just_left_its_edge_does_not_overshoot_in_a_stall(tmp_p
     report = json.loads((tmp_path / "report.json").read_text())
     assert {breach["promise"] for breach in report["breaches"]} <= {"no_overshoot"} and not report["failures"]
     assert sum(not host["held"] for host in report["each_host"]) <= 1
-    assert report["worst"]["overshoot_ns"]["value"] <= 400  # As the README says.
+    assert report["worst"]["overshoot_ns"]["value"] <= 400  # As docs/known-issues.md says.
     with the_bug():
         assert report["promises"]["no_overshoot"]["held"]
 
@@ -233,7 +233,7 @@ event = [{kind = "stall", scope = "agent", share = 0.9, ms = [0.05, 100]},
     report = json.loads((tmp_path / "report.json").read_text())
     assert {breach["promise"] for breach in report["breaches"]} <= {"no_overshoot"} and not report["failures"]
     assert sum(not host["held"] for host in report["each_host"]) <= 1
-    assert report["worst"]["overshoot_ns"]["value"] <= 32_000  # As the README says.
+    assert report["worst"]["overshoot_ns"]["value"] <= 32_000  # As docs/known-issues.md says.
     with the_bug():
         assert report["promises"]["no_overshoot"]["held"]
 
@@ -270,7 +270,7 @@ def promises_of_crowded_hosts(folder):
 @known_bug("stalled-crowd-enters-late")
 def test_guests_that_seldom_meet_the_daemon_are_synced_within_3_s(tmp_path):
     recovery = promises_of_crowded_hosts(tmp_path)["recovery_3s"]
-    assert recovery["breaches"] <= recovery["checked"] / 30  # As the README says.
+    assert recovery["breaches"] <= recovery["checked"] / 30  # As docs/known-issues.md says.
     with the_bug():
         assert recovery["held"]
 
