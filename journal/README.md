@@ -39,6 +39,7 @@ To see why cotime has its shape, read [the estimator](estimator.md), [the ceilin
 - [The stated rate of a VM, and ten moves](stated-rate-of-a-vm.md)
 - [The host's consent](host-consent.md)
 - [A cell of three hosts](cell.md)
+- [A cell on separate machines](cell-on-separate-machines.md)
 
 ## The clock that applications read
 
