@@ -13,8 +13,8 @@ namespace {
 constexpr std::int64_t kLongestUnaskedStep = 100'000'000;
 
 // Returns what was there. std::atomic would take a lock for this size, which other processes do not see.
-Lead swap_if(Lead& shared, Lead seen, Lead wanted) {
-  return std::bit_cast<Lead>(__sync_val_compare_and_swap(
+Leader swap_if(Leader& shared, Leader seen, Leader wanted) {
+  return std::bit_cast<Leader>(__sync_val_compare_and_swap(
       reinterpret_cast<Int128*>(&shared), std::bit_cast<Int128>(seen), std::bit_cast<Int128>(wanted)));
 }
 
@@ -37,22 +37,22 @@ std::int64_t ClockOffset::grid(std::int64_t period) const {
 }
 
 // Every loop sees the leader's steps, so the fastest leads. Among equals, that which was named.
-bool ClockOffset::outranks(std::int64_t period, Lead lead) const {
+bool ClockOffset::outranks(std::int64_t period, Leader leader) const {
   const auto rank = [this](std::int64_t each) {
     const std::int64_t span = std::max(each, grid(each));
     return std::tuple(std::max(span, kHarmlessStep), each != ledger_.schedule.period, span);
   };
-  return lead.period == 0 || rank(period) < rank(lead.period);
+  return leader.period == 0 || rank(period) < rank(leader.period);
 }
 
-Lead ClockOffset::lead() const {
-  const Lead stored = swap_if(ledger_.lead, {}, {});
+Leader ClockOffset::leader() const {
+  const Leader stored = swap_if(ledger_.leader, {}, {});
   return {stored.period, stored.shift + ahead_};
 }
 
 void ClockOffset::resign(std::int64_t due) const {
   due -= ahead_;
-  ledger_.lead_due.compare_exchange_strong(due, 0);
+  ledger_.leader_due.compare_exchange_strong(due, 0);
 }
 
 // The budget for steps holds two periods, and refills at 500 ppm, which is as much as Linux lets a clock
@@ -90,17 +90,17 @@ std::optional<std::int64_t> ClockOffset::followers_slack(std::int64_t now) const
 // drifted a little ahead, and no loop should fire twice for that.
 //
 // In holdover the schedule's clock is still a better guide than the kernel's. But it sheds its error in a
-// rush, which must not upset the pace.
-std::optional<std::int64_t> ClockOffset::follow(const Fix& fix, Lead lead, bool may_step) const {
-  if (lead.period == 0) return std::nullopt;
-  const std::int64_t ticks = grid(lead.period);
+// rush, which must not upset the loops' periods.
+std::optional<std::int64_t> ClockOffset::follow(const Fix& fix, Leader leader, bool may_step) const {
+  if (leader.period == 0) return std::nullopt;
+  const std::int64_t ticks = grid(leader.period);
   const std::int64_t grace = std::min(ticks / 8, kLongestUnaskedStep);
   if (!fix.trusted && fix.now.error_ns > grace) return std::nullopt;
   const std::int64_t rough = rough_shift(fix);
-  const std::int64_t correction = modulo(lead.shift - rough + grace, ticks) - grace;
+  const std::int64_t correction = modulo(leader.shift - rough + grace, ticks) - grace;
   if (correction > grace && ledger_.steered_period != 0) {
     // The clock stays where it is, and the loops reach their ticks by their delays.
-    if (fix.trusted) static_cast<void>(take_lead(fix, lead, {lead.period, rough}));
+    if (fix.trusted) static_cast<void>(replace_leader(fix, leader, {leader.period, rough}));
     return std::nullopt;
   }
   if (correction > grace && !may_step) return std::nullopt;
@@ -110,10 +110,10 @@ std::optional<std::int64_t> ClockOffset::follow(const Fix& fix, Lead lead, bool 
   return shift;
 }
 
-bool ClockOffset::take_lead(const Fix& fix, Lead seen, Lead wanted) const {
-  const Lead expected{seen.period, seen.shift - ahead_};
-  const Lead stored{wanted.period, modulo(wanted.shift - ahead_, grid(wanted.period))};
-  const Lead found = swap_if(ledger_.lead, expected, stored);
+bool ClockOffset::replace_leader(const Fix& fix, Leader seen, Leader wanted) const {
+  const Leader expected{seen.period, seen.shift - ahead_};
+  const Leader stored{wanted.period, modulo(wanted.shift - ahead_, grid(wanted.period))};
+  const Leader found = swap_if(ledger_.leader, expected, stored);
   // A loop with the same deadlines may have just done the same, and have yet to step the clock.
   if (found != expected && found != stored) return false;
   raise_to(ledger_.offset, fix.now.time_ns + wanted.shift - fix.kernel);

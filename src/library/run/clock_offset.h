@@ -33,13 +33,13 @@ class ClockOffset {
 
   // The distance between the ticks on which a loop of this period may begin, if it leads.
   [[nodiscard]] std::int64_t grid(std::int64_t period) const;
-  [[nodiscard]] bool outranks(std::int64_t period, Lead lead) const;
+  [[nodiscard]] bool outranks(std::int64_t period, Leader leader) const;
 
-  [[nodiscard]] Lead lead() const;
-  [[nodiscard]] std::int64_t lead_due() const { return ledger_.lead_due + ahead_; }
+  [[nodiscard]] Leader leader() const;
+  [[nodiscard]] std::int64_t leader_due() const { return ledger_.leader_due + ahead_; }
   // Returns what it was.
-  [[nodiscard]] std::int64_t set_lead_due(std::int64_t time) const {
-    return ledger_.lead_due.exchange(time - ahead_) + ahead_;
+  [[nodiscard]] std::int64_t set_leader_due(std::int64_t time) const {
+    return ledger_.leader_due.exchange(time - ahead_) + ahead_;
   }
   // Undoes that, unless another loop has set a time since.
   void resign(std::int64_t due) const;
@@ -59,11 +59,11 @@ class ClockOffset {
   }
 
   // Corrects the offset for drift, and with `may_step` for a disruption too. Returns the exact shift, or
-  // nothing if the clock is not in step. The kernel's clock then sets the pace.
-  [[nodiscard]] std::optional<std::int64_t> follow(const Fix& fix, Lead lead, bool may_step) const;
+  // nothing if the clock is not in step. It then runs at the kernel's rate.
+  [[nodiscard]] std::optional<std::int64_t> follow(const Fix& fix, Leader leader, bool may_step) const;
 
-  // Replaces the lead, and steps the clock forward to its shift. False if it is no longer `seen`.
-  [[nodiscard]] bool take_lead(const Fix& fix, Lead seen, Lead wanted) const;
+  // Replaces the leader, and steps the clock forward to its shift. False if it is no longer `seen`.
+  [[nodiscard]] bool replace_leader(const Fix& fix, Leader seen, Leader wanted) const;
 
  private:
   Ledger& ledger_;

@@ -42,11 +42,11 @@ struct Tally {
 
 // What the program's clock is kept in step with: a loop of this period, or none if that is 0. The clock is
 // ahead of the schedule's timescale by `shift`, and by a whole number of that loop's ticks.
-struct alignas(16) Lead {
+struct alignas(16) Leader {
   std::int64_t period;
   std::int64_t shift;
 
-  bool operator==(const Lead&) const = default;
+  bool operator==(const Leader&) const = default;
 };
 
 // Whether a process has had the signal of lost trust. The process or the command sends it, whichever changes
@@ -78,9 +78,9 @@ struct Ledger {
 
   // See clock_offset.h.
   alignas(64) std::atomic<std::int64_t> offset;
-  alignas(64) Lead lead;
+  alignas(64) Leader leader;
   // These two are on the program's clock: a leader's next tick, and when its steps so far are paid off.
-  std::atomic<std::int64_t> lead_due;
+  std::atomic<std::int64_t> leader_due;
   std::atomic<std::int64_t> paid_off;
   std::atomic<std::uint64_t> stepped_for;  // The highest bits of the grids of the loops that have stepped it.
   std::atomic<std::int64_t>

@@ -58,64 +58,88 @@ void Loop::enrol() {
   enrol_for_notice(number_);
 }
 
-// By how much it may step the clock as it takes the lead. Empty if it is to leave the lead alone.
-std::optional<std::int64_t> Loop::step_to_lead(Lead lead, const Fix& fix, std::int64_t shift) const {
+// By how much it may step the clock as it becomes the leader. Empty if it is not to replace the leader.
+std::optional<std::int64_t> Loop::step_to_lead(Leader leader, const Fix& fix, std::int64_t shift) const {
   const ClockOffset offset = clock_offset();
   const std::int64_t now = fix.now.time_ns + shift;
-  const std::int64_t overdue = now - offset.lead_due();
-  const bool outranks = offset.outranks(period_, lead);
+  const std::int64_t overdue = now - offset.leader_due();
+  const bool outranks = offset.outranks(period_, leader);
   std::int64_t step = modulo(origin_ - ledger()->schedule.phase - shift, offset.grid(period_));
   bool steps = true;
   bool beside = false;
   const std::optional<std::int64_t> slack = offset.followers_slack(now);
   if (!locked_) {
     // A leader that is overdue has ended, or else has lost more already than the step will cost it.
-    const bool has_ended = lead.period == 0 || overdue >= step;
+    const bool has_ended = leader.period == 0 || overdue >= step;
     steps = (outranks || has_ended) && step < slack.value_or(INT64_MAX);
     beside = (slack || !has_ended) && period_ != ledger()->schedule.period;
   } else if (wants_room_) {
     // A little in each period, so that a faster loop fires no burst.
-    step = std::min(step % period_, std::max(offset.grid(lead.period), kHarmlessStep));
+    step = std::min(step % period_, std::max(offset.grid(leader.period), kHarmlessStep));
   } else {
     // A slower one took it for ended, or had to have room.
-    steps = outranks && has_stepped_ && lead.period > period_ && step < slack.value_or(INT64_MAX);
+    steps = outranks && has_stepped_ && leader.period > period_ && step < slack.value_or(INT64_MAX);
   }
   if (steps && offset.afford(period_, step, now, beside)) return step;
-  const bool inherits = lead.period != period_ && overdue > offset.grid(period_);
+  const bool inherits = leader.period != period_ && overdue > offset.grid(period_);
   return outranks || inherits ? std::optional(0) : std::nullopt;
 }
 
 // Only a trusted clock locks a loop, or steps the program's.
 void Loop::follow(const Fix& fix) {
   const ClockOffset offset = clock_offset();
-  Lead lead{};
-  for (bool settled = false; !settled;) {
-    lead = offset.lead();
-    shift_ = fix.trusted || locked_ ? offset.follow(fix, lead, fix.trusted) : std::nullopt;
-    if (offset.lead() != lead) continue;  // Its step would pass for nearly a period of drift.
-    if (!fix.trusted) break;
-    const std::int64_t shift = shift_.value_or(offset.rough_shift(fix));
-    const auto step = step_to_lead(lead, fix, shift);
-    if (!step) break;
-    const Lead own{period_, shift + *step};
-    settled = offset.take_lead(fix, lead, own);
-    // The last leader may be asleep, and does not know yet that it follows.
-    if (settled && lead.period > period_ && lead.period == offset.grid(lead.period) &&
-        offset.lead_due() > fix.now.time_ns + shift)
-      offset.note_follower(kAnySlack, fix.now.time_ns + shift, offset.lead_due() + *step);
-    has_stepped_ = has_stepped_ || (settled && !locked_);
-    due_ = offset.lead_due();
-    lead = own;
-    shift_ = own.shift;
+  leads_ = settle_leader(offset, fix).period == period_;
+  if (shift_) {
+    lock_to_ticks(offset, *shift_);
+  } else if (!locked_) {
+    delay_ = 0;  // A loop that has been locked keeps its delay, so that its periods stay even.
   }
-  leads_ = lead.period == period_;
-  if (!locked_) delay_ = 0;  // One that has been locked keeps its pace.
-  if (!shift_) return;
-  delay_ = modulo(ledger()->schedule.phase + *shift_ - origin_, std::min(period_, offset.grid(period_)));
+}
+
+// Corrects the clock offset, and makes this loop the leader if it should be. Sets `shift_`, and returns the
+// leader. No loop waits for another, so it tries again whenever the leader has changed meanwhile.
+Leader Loop::settle_leader(const ClockOffset& offset, const Fix& fix) {
+  for (;;) {
+    const Leader leader = offset.leader();
+    shift_ = fix.trusted || locked_ ? offset.follow(fix, leader, fix.trusted) : std::nullopt;
+    if (offset.leader() != leader) continue;  // The new one's step would pass for nearly a period of drift.
+    if (!fix.trusted) return leader;
+
+    const std::int64_t shift = shift_.value_or(offset.rough_shift(fix));
+    const std::optional<std::int64_t> step = step_to_lead(leader, fix, shift);
+    if (!step) return leader;
+    const Leader own{period_, shift + *step};
+    const bool has_replaced = offset.replace_leader(fix, leader, own);
+    if (has_replaced) {
+      note_former_leader(offset, leader, fix.now.time_ns + shift, *step);
+      has_stepped_ = has_stepped_ || !locked_;
+    }
+    due_ = offset.leader_due();
+    shift_ = own.shift;
+    if (has_replaced) return own;
+  }
+}
+
+// A slower loop that has just been replaced may be asleep. It does not know yet that it follows, so this says
+// so for it.
+void Loop::note_former_leader(const ClockOffset& offset, Leader former, std::int64_t now,
+                              std::int64_t step) const {
+  const bool is_slower = former.period > period_ && former.period == offset.grid(former.period);
+  if (is_slower && offset.leader_due() > now)
+    offset.note_follower(kAnySlack, now, offset.leader_due() + step);
+}
+
+// Works out the delay from its deadlines to their ticks.
+void Loop::lock_to_ticks(const ClockOffset& offset, std::int64_t shift) {
+  delay_ = modulo(ledger()->schedule.phase + shift - origin_, std::min(period_, offset.grid(period_)));
   if (!locked_ && delay_ != 0) has_stepped_ = false;
   locked_ = true;
-  if (std::exchange(wants_room_, false) && delay_ == 0)
-    ledger()->made_room_for |= size_of(period_), has_made_room_ = true, crowding_ = 0;
+
+  const bool has_got_room = std::exchange(wants_room_, false) && delay_ == 0;
+  if (!has_got_room) return;
+  ledger()->made_room_for |= size_of(period_);
+  has_made_room_ = true;
+  crowding_ = 0;
 }
 
 Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
@@ -125,7 +149,7 @@ Aim Loop::aim_at(std::int64_t deadline, const Fix& fix) const {
 }
 
 // Its number tells its own entry from that of another loop on the same ticks. Those may come in either order.
-void Loop::keep_lead(std::int64_t time) {
+void Loop::stay_leader(std::int64_t time) {
   constexpr int kTicksRemembered = 8;
   const std::int64_t now = program_now(CLOCK_MONOTONIC);
   if ((!leads_ || delay_ != 0) && period_ == clock_offset().grid(period_))
@@ -135,7 +159,7 @@ void Loop::keep_lead(std::int64_t time) {
   const auto own_mark = static_cast<std::int64_t>(number_ % ledger()->tallies.size());
   const std::int64_t due = std::max(time, now) + period_ + own_mark;
   if (due != due_) company_ = std::max(company_ - 1, 0);
-  if (clock_offset().set_lead_due(due) != std::exchange(due_, due)) company_ = kTicksRemembered;
+  if (clock_offset().set_leader_due(due) != std::exchange(due_, due)) company_ = kTicksRemembered;
 }
 
 bool Loop::pass_to(std::int64_t time) {
@@ -146,29 +170,42 @@ bool Loop::pass_to(std::int64_t time) {
   return true;
 }
 
-// A stall does the same now and then, so it takes three in a short time.
+// A loop is *crowded* if its work fits in a period, but its work and its delay together do not. A stall does
+// the same now and then, so it takes three in a short time.
 void Loop::note_return(std::int64_t now, std::int64_t deadline, bool regular) {
   constexpr int kWeight = 8;
   constexpr int kTooMuch = 3 * kWeight;
-  constexpr int kTrial = 3;  // So many equal steps show a faster loop.
   const std::int64_t work = now - fired_;
   const bool crowded = work < period_ && work + delay_ > period_ && (let_go_ || !regular);
   crowding_ = std::clamp(crowding_ + (crowded ? kWeight : -1), 0, kTooMuch);
-  on_trial_ = std::max(on_trial_ - 1, 0);
-  if (trials_left_ != 0 && 2 * work < period_ && continues_at(deadline)) {
-    const bool confirmed = deadline - fired_ >= period_;  // Only a firing with no delay can do that.
-    trials_left_ = confirmed ? 0 : trials_left_ - 1;
-    on_trial_ = confirmed ? 0 : kTrial;
-  }
-  // One that counts anew from its first tick has taken the delay for an overrun, and would do so again.
-  const bool begins_again =
-      !regular && !continues_at(deadline) && deadline - period_ >= fired_ && deadline - period_ <= now;
-  if (begins_again && fired_ - origin_ < 3 * period_ && work < delay()) crowding_ = kTooMuch;
+  follow_trial(work, deadline);
+  if (!regular && took_delay_for_overrun(now, deadline)) crowding_ = kTooMuch;
+
   if (crowding_ == 0) let_go_ = false;
   if (crowding_ < kTooMuch) return;
   let_go_ = true;
   wants_room_ = !has_made_room_ &&
                 (period_ == ledger()->schedule.period || (ledger()->made_room_for & size_of(period_)) == 0);
+}
+
+// Begins, continues or ends a trial of a doubtful period. See doubt_period().
+void Loop::follow_trial(std::int64_t work, std::int64_t deadline) {
+  constexpr int kTrial = 3;  // So many equal steps show a faster loop.
+  on_trial_ = std::max(on_trial_ - 1, 0);
+  const bool has_time_to_spare = 2 * work < period_;
+  if (trials_left_ == 0 || !has_time_to_spare || !continues_at(deadline)) return;
+  const bool confirmed = deadline - fired_ >= period_;  // Only a firing with no delay can do that.
+  trials_left_ = confirmed ? 0 : trials_left_ - 1;
+  on_trial_ = confirmed ? 0 : kTrial;
+}
+
+// Some programs count their deadlines anew from the present when they find themselves late. If one does that
+// at its first ticks, the delay is the cause, and it would do so at every start.
+bool Loop::took_delay_for_overrun(std::int64_t now, std::int64_t deadline) const {
+  const std::int64_t counted_from = deadline - period_;
+  const bool begins_again = !continues_at(deadline) && counted_from >= fired_ && counted_from <= now;
+  const bool has_just_started = fired_ - origin_ < 3 * period_;
+  return begins_again && has_just_started && now - fired_ < delay();
 }
 
 void Loop::count_off_schedule() const {

@@ -41,8 +41,8 @@ class Loop {
   // For the fix that it has just followed.
   [[nodiscard]] Aim aim_at(std::int64_t deadline, const Fix& fix) const;
 
-  // It is about to fire at `time`, on the program's clock, and so keeps any lead that it has.
-  void keep_lead(std::int64_t time);
+  // It is about to fire at `time`, on the program's clock, which shows the others that it still runs.
+  void stay_leader(std::int64_t time);
 
   // Counts the ticks that it has skipped before that one. False if it has had that one already.
   bool pass_to(std::int64_t time);
@@ -58,7 +58,14 @@ class Loop {
   [[nodiscard]] Tally& tally() const;
 
  private:
-  [[nodiscard]] std::optional<std::int64_t> step_to_lead(Lead lead, const Fix& fix, std::int64_t shift) const;
+  [[nodiscard]] std::optional<std::int64_t> step_to_lead(Leader leader, const Fix& fix,
+                                                         std::int64_t shift) const;
+  [[nodiscard]] Leader settle_leader(const ClockOffset& offset, const Fix& fix);
+  void note_former_leader(const ClockOffset& offset, Leader former, std::int64_t now,
+                          std::int64_t step) const;
+  void lock_to_ticks(const ClockOffset& offset, std::int64_t shift);
+  void follow_trial(std::int64_t work, std::int64_t deadline);
+  [[nodiscard]] bool took_delay_for_overrun(std::int64_t now, std::int64_t deadline) const;
   void resign() const;
 
   std::int64_t period_ = 0;
@@ -70,7 +77,7 @@ class Loop {
   int company_ = 0;           // Over 0 if another loop has lately done so too.
 
   bool locked_ = false;                // It has been on the schedule since its start.
-  bool has_stepped_ = false;           // It took the lead as it locked, and was granted its step.
+  bool has_stepped_ = false;           // It became the leader as it locked, and was granted its step.
   bool leads_ = false;                 // Or has the leader's period.
   std::optional<std::int64_t> shift_;  // See ClockOffset::follow().
   std::int64_t delay_ = 0;

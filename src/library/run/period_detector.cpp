@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <span>
-#include <utility>
 
 namespace cotime::run {
 namespace {
@@ -17,13 +16,16 @@ bool PeriodDetector::add(std::int64_t deadline) {
   std::ranges::rotate(deadlines_, deadlines_.end() - 1);
   deadlines_[0] = deadline;
   known_ = std::min(known_ + 1, deadlines_.size());
-  equal_steps_ = known_ > 2 && step(0) == step(1) ? equal_steps_ + 1 : 1;
+
+  const bool repeats_step = known_ > 2 && step(0) == step(1);
+  equal_steps_ = repeats_step ? equal_steps_ + 1 : 1;
   uneven_repeats_ = repeats_after(uneven_.period) ? uneven_repeats_ + 1 : 0;
   return true;
 }
 
 bool PeriodDetector::repeats_after(std::int64_t span) const {
-  return span != 0 && std::ranges::count(std::span(deadlines_).first(known_), deadlines_[0] - span) != 0;
+  const auto known = std::span(deadlines_).first(known_);
+  return span != 0 && std::ranges::count(known, deadlines_[0] - span) != 0;
 }
 
 std::int64_t PeriodDetector::steady_step() const {
@@ -34,29 +36,35 @@ std::optional<PeriodDetector::Pattern> PeriodDetector::change(const Schedule& sc
                                                               std::int64_t now) {
   const std::int64_t deadline = deadlines_[0];
   const bool within_series = follow_scheduled_series(schedule);
-  const std::int64_t since_tick = deadline - present.origin;
-  const bool is_tick = present.period != 0 && since_tick % present.period == 0;
 
   // A thread that sleeps from tick to tick has kept its loop, unless it leaves ticks out for good.
+  const bool is_tick = present.has_tick_at(deadline);
   if (is_tick && step(0) % present.period == 0) return slower_pattern(schedule, present, now);
 
   // A deadline between two ticks is a part of the period, unless the loop has become a faster one.
-  const bool in_period = since_tick > 0 && since_tick <= present.period;
-  if (in_period && !has_sped_up(present)) return std::nullopt;
+  if (present.has_in_period(deadline) && !has_sped_up(present)) return std::nullopt;
 
-  // Two equal steps make a loop. It keeps the old loop's tick if that is among its deadlines.
+  // Two equal steps make a loop.
   const std::optional<Pattern> candidate = shortest_pattern();
-  const bool fits = candidate && schedule.fits(candidate->period);
-  if (fits && equal_steps_ > 1) {
-    const bool keeps_tick = in_period && since_tick % candidate->period == 0;
-    return Pattern{candidate->period, keeps_tick ? present.origin : candidate->origin};
-  }
+  const bool candidate_fits = candidate && schedule.fits(candidate->period);
+  if (candidate_fits && has_equal_steps()) return with_old_tick(*candidate, present);
 
-  // So do several sleeps that repeat after the schedule's period, or unequal steps that repeat.
-  if (within_series && !is_tick && repeats_after(schedule.period))
-    return Pattern{schedule.period, series_end_};
-  if (!fits || !confirm_uneven(*candidate, schedule, present)) return std::nullopt;
+  // Several sleeps make a loop too, if they repeat after the schedule's period.
+  if (within_series && !is_tick && repeats_after(schedule.period)) return scheduled_series(schedule);
+
+  // So do unequal steps that repeat, but those need more evidence.
+  if (!candidate_fits) return std::nullopt;
+  note_uneven(*candidate);
+  if (!is_uneven_confirmed(schedule, present)) return std::nullopt;
   return Pattern{candidate->period, is_tick ? deadline : uneven_.origin};
+}
+
+// A loop that speeds up keeps the old loop's tick, if that is among its new deadlines.
+PeriodDetector::Pattern PeriodDetector::with_old_tick(Pattern candidate, Pattern present) const {
+  const std::int64_t deadline = deadlines_[0];
+  const bool keeps_tick =
+      present.has_in_period(deadline) && (deadline - present.origin) % candidate.period == 0;
+  return {candidate.period, keeps_tick ? present.origin : candidate.origin};
 }
 
 // Extends the series to the last deadline, or begins another if it has broken off. True if that deadline lies
@@ -65,7 +73,9 @@ bool PeriodDetector::follow_scheduled_series(const Schedule& schedule) {
   const std::int64_t deadline = deadlines_[0];
   const std::int64_t next = series_end_ + schedule.period;
   const bool within = series_end_ != 0 && deadline > series_end_ && deadline <= next;
-  if (!within || deadline == next) series_end_ = repeats_after(schedule.period) ? deadline : 0;
+  // The other sleeps of a period neither extend the series nor break it.
+  const bool is_other_sleep = within && deadline != next;
+  if (!is_other_sleep) series_end_ = repeats_after(schedule.period) ? deadline : 0;
   return within;
 }
 
@@ -84,16 +94,20 @@ std::optional<PeriodDetector::Pattern> PeriodDetector::slower_pattern(const Sche
                                                                       Pattern present, std::int64_t now) {
   const std::int64_t deadline = deadlines_[0];
   const bool repeats_with_schedule = present.period < schedule.period && repeats_after(schedule.period);
-  if (step(0) == present.period) {
+  const bool skipped_none = step(0) == present.period;
+  if (skipped_none) {
+    // A loop that works in bursts may skip only once in each of the schedule's periods, so its count goes on.
     if (!repeats_with_schedule) skips_by_choice_ = 0;
     return std::nullopt;
   }
-  const bool by_choice = now < deadline - present.period;
-  const bool regular = equal_steps_ > 1 || repeats_with_schedule;
-  skips_by_choice_ = by_choice && regular ? skips_by_choice_ + 1 : 0;
+
+  const bool could_have_met_it = now < deadline - present.period;
+  const bool skips_regularly = has_equal_steps() || repeats_with_schedule;
+  skips_by_choice_ = could_have_met_it && skips_regularly ? skips_by_choice_ + 1 : 0;
   if (skips_by_choice_ < kConvincingRepeats) return std::nullopt;
+
   if (schedule.fits(steady_step())) return Pattern{step(0), deadline};
-  if (repeats_with_schedule) return Pattern{schedule.period, series_end_};
+  if (repeats_with_schedule) return scheduled_series(schedule);
   return std::nullopt;
 }
 
@@ -105,18 +119,24 @@ std::optional<PeriodDetector::Pattern> PeriodDetector::shortest_pattern() const 
   return std::nullopt;
 }
 
-// Notes a candidate with unequal steps, and says whether to believe it. Each sleep of a period offers another
-// origin, so the first is kept for as long as the deadlines return to it.
-bool PeriodDetector::confirm_uneven(Pattern candidate, const Schedule& schedule, Pattern present) {
-  if (std::exchange(uneven_.period, candidate.period) != candidate.period) uneven_repeats_ = 0;
+// Notes a candidate with unequal steps. Each sleep of a period offers another origin, so the first is kept
+// for as long as the deadlines return to it.
+void PeriodDetector::note_uneven(Pattern candidate) {
+  if (candidate.period != uneven_.period) uneven_repeats_ = 0;
+  uneven_.period = candidate.period;
   const auto returns_to_origin = [&](std::int64_t deadline) {
     return deadline >= candidate.origin && (deadline - uneven_.origin) % candidate.period == 0;
   };
   if (std::ranges::none_of(deadlines_, returns_to_origin)) uneven_.origin = candidate.origin;
-  // A loop that skips at random has unequal steps too, but they are whole periods and do not go on repeating.
-  const bool is_new = present.period != 0 && candidate.period != present.period;
-  const bool is_doubtful = is_new || step(0) % schedule.period == 0;
-  return candidate.period >= schedule.period && (!is_doubtful || uneven_repeats_ >= kConvincingRepeats);
+}
+
+// A loop that skips ticks at random has unequal steps too, but they are whole periods and do not go on
+// repeating. So a candidate that might be such a loop must first repeat many times.
+bool PeriodDetector::is_uneven_confirmed(const Schedule& schedule, Pattern present) const {
+  if (uneven_.period < schedule.period) return false;
+  const bool would_replace_a_loop = present.period != 0 && uneven_.period != present.period;
+  const bool may_be_skipping = would_replace_a_loop || step(0) % schedule.period == 0;
+  return !may_be_skipping || uneven_repeats_ >= kConvincingRepeats;
 }
 
 }  // namespace cotime::run

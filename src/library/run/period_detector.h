@@ -19,6 +19,14 @@ class PeriodDetector {
   struct Pattern {
     std::int64_t period;
     std::int64_t origin;  // The deadline that is to fall on a tick.
+
+    [[nodiscard]] bool has_tick_at(std::int64_t deadline) const {
+      return period != 0 && (deadline - origin) % period == 0;
+    }
+    // Whether it lies in the one period that follows the origin.
+    [[nodiscard]] bool has_in_period(std::int64_t deadline) const {
+      return deadline > origin && deadline - origin <= period;
+    }
   };
 
   // False if it is the last deadline again, as when a sleep is repeated after a signal.
@@ -39,17 +47,24 @@ class PeriodDetector {
   [[nodiscard]] std::int64_t steady_step() const;
 
  private:
+  [[nodiscard]] bool has_equal_steps() const { return equal_steps_ > 1; }
+  [[nodiscard]] Pattern scheduled_series(const Schedule& schedule) const {
+    return {schedule.period, series_end_};
+  }
+
+  [[nodiscard]] Pattern with_old_tick(Pattern candidate, Pattern present) const;
   bool follow_scheduled_series(const Schedule& schedule);
   [[nodiscard]] bool has_sped_up(Pattern present) const;
   [[nodiscard]] std::optional<Pattern> slower_pattern(const Schedule& schedule, Pattern present,
                                                       std::int64_t now);
   [[nodiscard]] std::optional<Pattern> shortest_pattern() const;
-  [[nodiscard]] bool confirm_uneven(Pattern candidate, const Schedule& schedule, Pattern present);
+  void note_uneven(Pattern candidate);
+  [[nodiscard]] bool is_uneven_confirmed(const Schedule& schedule, Pattern present) const;
 
   std::array<std::int64_t, kMostSleepsInPeriod + 2> deadlines_{};  // The last comes first.
   std::size_t known_ = 0;
-  std::int64_t equal_steps_ = 0;  // How many of the last steps are equal.
-  std::int64_t skips_by_choice_ = 0;
+  std::int64_t equal_steps_ = 0;      // How many of the last steps are equal.
+  std::int64_t skips_by_choice_ = 0;  // How often in a row it has skipped a deadline that it could have met.
 
   // The last of the oldest unbroken series of deadlines that are the schedule's period apart, or 0.
   std::int64_t series_end_ = 0;

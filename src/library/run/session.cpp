@@ -122,11 +122,11 @@ int wait_on_reference(cotime_wait wait, const cotime_reading& since) {
 }
 
 void tell_of_sleep(std::int64_t period, std::int64_t left, std::int64_t spare,
-                   std::optional<std::int64_t> lead) {
+                   std::optional<std::int64_t> advance) {
   const cotime_clock* const opened = session.clock.load()->clock;
   if (opened == nullptr) return;
   const Nanos woken_before =
-      lead ? Nanos{*lead} : clock::lead_for(opened->reader, Nanos{spare}, clock::Punctuality::kExact);
+      advance ? Nanos{*advance} : clock::lead_for(opened->reader, Nanos{spare}, clock::Punctuality::kExact);
   clock::tell_agent(opened->reader,
                     {Nanos{period}, ledger()->schedule.phase, Nanos{left}, Nanos{spare}, woken_before});
 }

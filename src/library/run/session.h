@@ -26,9 +26,9 @@ namespace cotime::run {
 [[nodiscard]] int wait_on_reference(cotime_wait wait, const cotime_reading& since);
 
 // Tells the agent when a loop sleeps. Its tick is `left` away, and is `spare` after the end of its work. The
-// thread is woken `lead` before that, or with no `lead` as early as wait_on_reference() needs.
+// thread is woken `advance` before that, or with none as early as wait_on_reference() needs.
 void tell_of_sleep(std::int64_t period, std::int64_t left, std::int64_t spare,
-                   std::optional<std::int64_t> lead);
+                   std::optional<std::int64_t> advance);
 
 // Rises in a forked child.
 [[nodiscard]] unsigned forks();

@@ -21,6 +21,12 @@ constexpr std::int64_t kLastStage = 2'000'000;
 // How often a long wait looks whether a clock with no bound has got one.
 constexpr std::int64_t kRetry = 100'000'000;
 
+// A long wait goes in stages. This is how much of it the next stage leaves, or 0 if that is the last.
+std::int64_t left_after_stage(const Aim& aim) {
+  if (!aim.on_tick) return std::max<std::int64_t>(aim.left - kRetry, 0);
+  return aim.left > 2 * kLastStage ? std::max(kLastStage, aim.left / 4) : 0;
+}
+
 class Sleeper {
  public:
   // Returns 0 or an errno.
@@ -117,14 +123,12 @@ class Sleeper {
       if (look.interrupted) return EINTR;
       loop_.follow(look.fix);
       const Aim aim = loop_.aim_at(deadline, look.fix);
-      loop_.keep_lead(aim.time);
+      loop_.stay_leader(aim.time);
       if (is_tick && spare == 0)
         tell_of_sleep(loop_.period(), aim.left, aim.left,
                       aim.on_tick && aim.left >= kLeastSpare ? std::nullopt : std::optional{0});
       spare = std::max(spare, aim.left);
-      const std::int64_t short_of = !aim.on_tick                ? std::max<std::int64_t>(aim.left - kRetry, 0)
-                                    : aim.left > 2 * kLastStage ? std::max(kLastStage, aim.left / 4)
-                                                                : 0;
+      const std::int64_t short_of = left_after_stage(aim);
       const Aim::End end = aim.approach(spare >= kLeastSpare, short_of);
       if (end == Aim::End::kSignal) return EINTR;
       if (end == Aim::End::kLost || short_of != 0) continue;

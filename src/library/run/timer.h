@@ -1,7 +1,7 @@
 // A periodic timerfd of the program. From its first read on, the kernel makes it readable a little before
 // each tick, and the read waits for the rest. So the kernel's timer only wakes the thread, and this class
-// counts the program's expiries. timer_table.cpp finds a descriptor's timer, timer.cpp sets and arms it, and
-// timer_read.cpp answers the reads.
+// counts the program's expiries. timer_table.cpp finds a descriptor's timer, timer.cpp takes the program's
+// settings, timer_arming.cpp arms the kernel's timer, and timer_read.cpp answers the reads.
 #pragma once
 
 #include <pthread.h>
@@ -65,43 +65,62 @@ class Timer {
   };
   enum class Answer : std::uint8_t { kGiven, kNotYet, kInterrupted, kWouldBlock };
 
-  [[nodiscard]] static std::span<Timer> table();
-  [[nodiscard]] static std::uint64_t polls_of_thread();
-  [[nodiscard]] static Timer* find_place(int file);
-  [[nodiscard]] static std::int64_t wake_up_advance(std::int64_t now);
-  [[nodiscard]] static std::optional<Setting> set_kernels(int file, int flags, itimerspec setting,
-                                                          itimerspec* old);
+  // In place of the first expiry, for a setting that stops the timer.
+  static constexpr std::int64_t kNoExpiry = INT64_MAX;
 
-  [[nodiscard]] static std::optional<KernelExpiry> next_in_kernel(int file);
+  // timer_table.cpp
+  [[nodiscard]] static std::span<Timer> table();
+  [[nodiscard]] static Timer* find_place(int file);
   [[nodiscard]] bool has_number(int file, Identity identity) const;
   [[nodiscard]] bool has_number(int file) const { return has_number(file, identity_of(file)); }
   [[nodiscard]] bool is_set_in_kernel(int file) const;
   [[nodiscard]] bool find_open_number();
   void hand_over(int file);
   [[nodiscard]] bool is_another_at(int file);
-  [[nodiscard]] bool is_cancelled(int file) const;
+
+  // timer.cpp
+  [[nodiscard]] static Timer* find_or_place(const Schedule& schedule, int file, const itimerspec& setting);
+  [[nodiscard]] static int apply(const Schedule& schedule, Timer* timer, int file, int flags,
+                                 const itimerspec& setting, itimerspec* old);
+  [[nodiscard]] static std::optional<Setting> give_to_kernel(int file, int flags, itimerspec setting,
+                                                             itimerspec* old);
   [[nodiscard]] static bool detect_steering(Timer* timer, int flags, const itimerspec& setting, Setting made,
                                             const itimerspec& old);
   [[nodiscard]] bool corrects_expiry(int flags, const itimerspec& setting, Setting made,
                                      std::int64_t period) const;
-  void replace(std::int64_t first, std::int64_t period, itimerspec& old);
-  bool show(itimerspec& setting) const;
-  void arm_at(int file, std::int64_t kernel_time);
-  [[nodiscard]] bool adopt_others_setting(int file, std::uint64_t kernel_count,
-                                          std::optional<KernelExpiry> found);
+  void take_up_setting(std::int64_t first, std::int64_t period, itimerspec& old);
   [[nodiscard]] bool is_shared() const;
+  bool restore_programs_expiry(itimerspec& setting) const;
+
+  // timer_arming.cpp
+  [[nodiscard]] static std::int64_t wake_up_advance(std::int64_t now);
   [[nodiscard]] std::int64_t time_to_wake_up(const Fix& fix);
+  void arm_at(int file, std::int64_t kernel_time);
   void arm_for_next(int file, const Fix& fix, bool in_stages);
   void arm_after_read(int file, const Fix& fix, std::optional<KernelExpiry> found);
-  void plan_renewal(std::int64_t now);
-  void renew_expiry();
   void rearm(int file, bool in_stages);
+  [[nodiscard]] static std::optional<KernelExpiry> next_in_kernel(int file);
+  void note_first_expiry(int file);
+  void plan_renewal(std::int64_t now);
+  [[nodiscard]] std::optional<std::int64_t> renew_if_due();
+  void renew_expiry();
+  [[nodiscard]] static std::uint64_t polls_of_thread();
+
+  // timer_read.cpp
+  [[nodiscard]] bool adopt_others_setting(int file, std::uint64_t kernel_count,
+                                          std::optional<KernelExpiry> found);
+  [[nodiscard]] bool is_cancelled(int file) const;
   [[nodiscard]] std::optional<std::int64_t> time_to_spare(std::int64_t left);
   [[nodiscard]] bool is_being_drained(const Read& call);
+  void choose_whether_to_spin(std::int64_t period, std::int64_t left, const Fix& fix);
+  [[nodiscard]] std::int64_t count_with_suspend(std::int64_t count, std::uint64_t kernel_count,
+                                                std::int64_t period);
   [[nodiscard]] Due take(const Read& call, std::uint64_t kernel_count, std::optional<KernelExpiry> found,
                          const Fix& fix, bool in_stages);
+  [[nodiscard]] Answer answer_unmoved(int file, std::uint64_t early_for);
   [[nodiscard]] Answer answer(const Read& call, std::uint64_t& count, std::uint64_t early_for,
                               bool in_stages);
+  void put_back(int file, const Due& due, std::int64_t now);
   [[nodiscard]] Answer wait_for(const Read& call, const Due& due, Aim aim);
   [[nodiscard]] ssize_t read_until_given(const Read& call);
 
@@ -114,13 +133,13 @@ class Timer {
   std::atomic<std::int64_t> renewal_ = 0;    // On that clock too, or 0 for none.
 
   // These are under the lock, as is every change of those above but the first three.
-  std::int64_t next_ = 0;         // The first expiry that has not been read, on the program's clock.
-  KernelExpiry kernel_expiry_{};  // Where the kernel has really put `armed_for_`.
-  std::int64_t suspended_ = 0;    // The time_suspended() that the count has taken in.
-  bool is_steered_ = false;       // It follows another clock, so no setting of it is moved again.
-  bool spins_ = false;            // Else the kernel's timer expires at the tick itself.
-  bool was_read_ = false;         // An expiry of this setting has been read.
-  unsigned set_before_ = 0;       // So many forks.
+  std::int64_t next_ = 0;          // The first expiry that has not been read, on the program's clock.
+  KernelExpiry kernel_expiry_{};   // Where the kernel has really put `armed_for_`.
+  std::int64_t suspended_ = 0;     // The time_suspended() that the count has taken in.
+  bool is_steered_ = false;        // It follows another clock, so no setting of it is moved again.
+  bool spins_ = false;             // Else the kernel's timer expires at the tick itself.
+  bool was_read_ = false;          // An expiry of this setting has been read.
+  unsigned forks_at_setting_ = 0;  // As forks_either_way() then was.
   struct Usage {
     pthread_t thread;
     std::int64_t not_working;  // From any origin.

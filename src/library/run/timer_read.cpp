@@ -70,7 +70,7 @@ bool Timer::adopt_others_setting(int file, std::uint64_t kernel_count, std::opti
     return false;
   }
   itimerspec setting{};
-  replace(next + width + program_offset(), period_, setting);
+  take_up_setting(next + width + program_offset(), period_, setting);
   return true;
 }
 
@@ -80,7 +80,7 @@ bool Timer::adopt_others_setting(int file, std::uint64_t kernel_count, std::opti
 bool Timer::is_cancelled(int file) const {
   itimerspec setting{};
   if (COTIME_NEXT(timerfd_gettime)(file, &setting) != 0) return false;
-  if (next_ == INT64_MAX) return true;
+  if (next_ == kNoExpiry) return true;
   if (plain_time(&setting.it_interval) != 0) return program_now(CLOCK_MONOTONIC) + kLongestWait < next_;
   return plain_time(&setting.it_value) != 0 || is_ready(file);
 }
@@ -105,6 +105,23 @@ bool Timer::is_being_drained(const Read& call) {
   return true;
 }
 
+// A wait spins at its end only if the thread has time to spare, since it would otherwise starve the threads
+// below it. The tick is `left` away.
+void Timer::choose_whether_to_spin(std::int64_t period, std::int64_t left, const Fix& fix) {
+  const std::int64_t waited_last_time = std::max<std::int64_t>(usage_.left, 0);
+  const auto spare = period > kLeastSpare ? time_to_spare(left) : std::nullopt;
+  spins_ = period > kLeastSpare && spare.value_or(period) >= kLeastSpare;
+  if (spare) tell_of_sleep(period, left, *spare - waited_last_time, spins_ ? wake_up_advance(fix.kernel) : 0);
+}
+
+// On CLOCK_BOOTTIME the kernel counts the expiries during a suspend, so the program is given those too.
+std::int64_t Timer::count_with_suspend(std::int64_t count, std::uint64_t kernel_count, std::int64_t period) {
+  const std::int64_t slept = time_suspended() - suspended_;
+  if (slept < period) return count;
+  suspended_ += slept;
+  return std::clamp(static_cast<std::int64_t>(kernel_count), count, count + slept / period);
+}
+
 // Works out which expiries this read gives, and when it is to return. Call it under the lock. It arms the
 // kernel's timer for the next tick now, so that no system call comes between this tick and the program.
 Timer::Due Timer::take(const Read& call, std::uint64_t kernel_count, std::optional<KernelExpiry> found,
@@ -114,7 +131,8 @@ Timer::Due Timer::take(const Read& call, std::uint64_t kernel_count, std::option
   loop_.follow(fix);
   Aim aim = loop_.aim_at(next_, fix);
   const std::int64_t since_fix = kernel_now() - fix.kernel;
-  if (aim.left - since_fix > kLongestWait) {
+  const bool is_tick_distant = aim.left - since_fix > kLongestWait;
+  if (is_tick_distant) {
     if (in_stages || to_deadline > kLongestWait) {
       arm_for_next(call.file, fix, in_stages);
       return {};
@@ -123,29 +141,38 @@ Timer::Due Timer::take(const Read& call, std::uint64_t kernel_count, std::option
     // without.
     aim = {.fix = fix, .time = next_, .left = since_fix + to_deadline, .on_tick = false};
   }
+
+  // A late read takes every expiry that has passed, and aims at the last of them.
   std::int64_t count = std::max<std::int64_t>(since_fix - aim.left, 0) / period + 1;
   aim.time += (count - 1) * period;
   aim.left += (count - 1) * period;
   next_ += count * period;
-  loop_.keep_lead(aim.time);
+  loop_.stay_leader(aim.time);
   loop_.pass_to(next_ - period + loop_.delay());
-  note_expiry({next_ - period, period, loop_.delay()},
-              since_fix - aim.left < kWakeUpAdvance || (!was_read_ && call.blocks()));
-  const std::int64_t waited = std::max<std::int64_t>(usage_.left, 0);  // Before the last tick.
-  const auto spare = period > kLeastSpare ? time_to_spare(aim.left - since_fix) : std::nullopt;
-  spins_ = period > kLeastSpare && spare.value_or(period) >= kLeastSpare;
-  if (spare)
-    tell_of_sleep(period, aim.left - since_fix, *spare - waited, spins_ ? wake_up_advance(fix.kernel) : 0);
+  const bool has_waited = since_fix - aim.left < kWakeUpAdvance || (!was_read_ && call.blocks());
+  note_expiry({next_ - period, period, loop_.delay()}, has_waited);
+
+  choose_whether_to_spin(period, aim.left - since_fix, fix);
   arm_after_read(call.file, fix, found);
-  // On CLOCK_BOOTTIME the kernel's count takes in a suspend.
-  const std::int64_t slept = time_suspended() - suspended_;
-  if (slept >= period) {
-    count = std::clamp(static_cast<std::int64_t>(kernel_count), count, count + slept / period);
-    suspended_ += slept;
+  count = count_with_suspend(count, kernel_count, period);
+  // The first expiry comes before the step that puts it on a tick, so the report leaves it out.
+  const bool is_reported = std::exchange(was_read_, true) || !aim.on_tick;
+  return {count, aim, is_reported ? &loop_.tally() : nullptr, settings_, spins_};
+}
+
+// For a read whose descriptor no longer has the setting that was moved. The kernel's count then stands,
+// unless the program has cancelled that expiry. Call it under the lock.
+Timer::Answer Timer::answer_unmoved(int file, std::uint64_t early_for) {
+  if (!has_number(file)) return Answer::kGiven;
+  const bool was_set_since = period_ == 0 && early_for != 0 && early_for != settings_;
+  const bool cancelled = was_set_since && is_cancelled(file);
+  if (find_open_number()) {
+    // The timer runs on under another number, so this one has come to mean another file.
+    set_identity(file, Identity::kUnknown);
+  } else {
+    period_ = armed_for_ = 0;
   }
-  // The first expiry comes before the step that puts it on a tick.
-  const bool counts = std::exchange(was_read_, true) || !aim.on_tick;
-  return {count, aim, counts ? &loop_.tally() : nullptr, settings_, spins_};
+  return cancelled ? Answer::kNotYet : Answer::kGiven;
 }
 
 // Waits for the expiry that the kernel has announced, and turns its `count` into the program's. `early_for`
@@ -157,16 +184,7 @@ Timer::Answer Timer::answer(const Read& call, std::uint64_t& count, std::uint64_
   {
     const Fix fix = take_fix();
     const Lock lock(*this);
-    if (!is_set_in_kernel(file)) {
-      if (!has_number(file)) return Answer::kGiven;
-      const bool cancelled = period_ == 0 && early_for != 0 && early_for != settings_ && is_cancelled(file);
-      if (find_open_number()) {
-        set_identity(file, Identity::kUnknown);
-      } else {
-        period_ = armed_for_ = 0;
-      }
-      return cancelled ? Answer::kNotYet : Answer::kGiven;
-    }
+    if (!is_set_in_kernel(file)) return answer_unmoved(file, early_for);
     const auto found = armed_for_ != 0 ? next_in_kernel(file) : std::nullopt;
     if (adopt_others_setting(file, count, found)) return Answer::kGiven;
     if (is_being_drained(call)) {
@@ -180,18 +198,23 @@ Timer::Answer Timer::answer(const Read& call, std::uint64_t& count, std::uint64_
   return due.aim ? wait_for(call, due, *due.aim) : Answer::kNotYet;
 }
 
+// An interrupted read gives no expiries. So they are left for the next, unless the timer has been set since.
+void Timer::put_back(int file, const Due& due, std::int64_t now) {
+  const Lock lock(*this);
+  if (settings_ != due.settings) return;
+  next_ -= due.count * period_;
+  arm_at(file, now);
+}
+
 // Waits for the tick. Only the signal of lost trust ends this wait. Any other counts as one that came just
 // after the expiry.
 Timer::Answer Timer::wait_for(const Read& call, const Due& due, Aim aim) {
   for (Aim::End end = Aim::End::kLost;;) {
     const Look look = look_at_trust();
     const bool lost = look.fix.stretch() != aim.fix.stretch();
-    if ((look.interrupted || (lost && end == Aim::End::kSignal)) && notice_ends_reads() && call.blocks()) {
-      const Lock lock(*this);
-      if (settings_ == due.settings) {  // The next read is to give these expiries.
-        next_ -= due.count * period_;
-        arm_at(call.file, look.fix.kernel);
-      }
+    const bool was_told_of_loss = look.interrupted || (lost && end == Aim::End::kSignal);
+    if (was_told_of_loss && notice_ends_reads() && call.blocks()) {
+      put_back(call.file, due, look.fix.kernel);
       return Answer::kInterrupted;
     }
     if (lost) aim.on_tick = aim.fix.trusted = false;

@@ -87,7 +87,7 @@ Timer* Timer::find_place(int file) {
 // Gives this place in the table to the timer at `file`, or frees it if that is -1.
 void Timer::hand_over(int file) {
   itimerspec none{};
-  if (file_ != -1) replace(INT64_MAX, 0, none);
+  if (file_ != -1) take_up_setting(kNoExpiry, 0, none);
   loop_ = {};
   is_steered_ = false;
   identity_ = identity_of(file);

@@ -48,7 +48,7 @@ void RunWatch::look() {
   measure_drift(fix);
   // Only a loop steps the clock, since there may be none left.
   const run::ClockOffset offset(ledger_, 0);
-  static_cast<void>(offset.follow(fix, offset.lead(), false));
+  static_cast<void>(offset.follow(fix, offset.leader(), false));
 }
 
 // Over the last second or two.

@@ -11,7 +11,7 @@ PERIODIC = PREFIX / "tests/periodic"
 SLEEPS, TIMERS = PREFIX / "tests/sleep_cases", PREFIX / "tests/timer_cases"
 WAYS = ["sleep", "timerfd", "epoll"]
 MS = 1_000_000
-Tick = namedtuple("Tick", "truth lateness lead")
+Tick = namedtuple("Tick", "truth lateness clock_offset")
 
 # Its third deadline is 0.9 s after a tick, so it puts the run's clock that far ahead of the kernel's.
 STEP = """
@@ -43,9 +43,9 @@ def soonest(values):
     return sorted(values)[len(values) // 10]
 
 
-def lead(ticks):
+def clock_offset(ticks):
     """A stall between the two reads can only add to it."""
-    return min(tick.lead for tick in ticks)
+    return min(tick.clock_offset for tick in ticks)
 
 
 def in_phase(ticks, period, phase=0):

@@ -131,7 +131,7 @@ class Actor {
   }
 
   static std::int64_t read_timer() {
-    for (pollfd bell{own_timer, POLLIN, 0};; ::poll(&bell, 1, -1)) {
+    for (pollfd expiry{own_timer, POLLIN, 0};; ::poll(&expiry, 1, -1)) {
       if (const std::int64_t count = expiries(own_timer)) return count;
       require(errno == EAGAIN, "a read was not restarted");
     }
@@ -140,8 +140,8 @@ class Actor {
   static void stop_timer(Nanos period) {
     set_timer(own_timer, 0s, 0s);
     std::this_thread::sleep_for(period);
-    pollfd bell{own_timer, POLLIN, 0};
-    require(::poll(&bell, 1, 0) <= 0, "a timer fired after its stop");
+    pollfd expiry{own_timer, POLLIN, 0};
+    require(::poll(&expiry, 1, 0) <= 0, "a timer fired after its stop");
     ::close(std::exchange(own_timer, -1));
   }
 
@@ -186,7 +186,7 @@ void run(std::uint64_t seed) {
     ledger = cotime::run::LedgerAddress::of(words).map();
   std::mt19937_64 dice(seed);
   may_skip = seed % 3 == 1;
-  const Nanos before = lead();
+  const Nanos before = clock_offset();
   std::vector<std::thread> threads(1 + seed % 4);
   for (std::thread& thread : threads) thread = std::thread(&Actor::live, Actor(dice()));
   threads.emplace_back(&Actor::loop_to_the_end, Actor(dice()));
@@ -195,7 +195,7 @@ void run(std::uint64_t seed) {
   ::alarm(30);
   ending = true;
   for (std::thread& thread : threads) thread.join();
-  ::dprintf(STDOUT_FILENO, "%d %ld\n", starts.load(), (lead() - before).count());
+  ::dprintf(STDOUT_FILENO, "%d %ld\n", starts.load(), (clock_offset() - before).count());
 }
 
 }  // namespace

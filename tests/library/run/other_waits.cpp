@@ -71,30 +71,30 @@ void check_order_between_threads() {
 
 // Each expiry is put off by 10 ms after the timer has been set, and before the wait begins.
 void poll_a_slow_timer(cotime::run::Ledger& ledger) {
-  pollfd bell{::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), POLLIN, 0};
+  pollfd expiry{::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), POLLIN, 0};
   const int set = ::epoll_create1(0);
   epoll_event event{.events = EPOLLIN | EPOLLET};
-  ::epoll_ctl(set, EPOLL_CTL_ADD, bell.fd, &event);
+  ::epoll_ctl(set, EPOLL_CTL_ADD, expiry.fd, &event);
   fd_set files{};
-  const auto asked = [&] { return FD_SET(bell.fd, &files), &files; };
+  const auto asked = [&] { return FD_SET(expiry.fd, &files), &files; };
   const timespec minute = to_timespec(1min);
   timeval left{.tv_sec = 60};
   const itimerspec setting{to_timespec(100ms), to_timespec(100ms)};
   for (const auto& wait : std::initializer_list<std::function<int()>>{
-           [&] { return ::poll(&bell, 1, -1); }, [&] { return ::ppoll(&bell, 1, &minute, nullptr); },
+           [&] { return ::poll(&expiry, 1, -1); }, [&] { return ::ppoll(&expiry, 1, &minute, nullptr); },
            [&] { return ::epoll_wait(set, &event, 1, 60'000); },
            [&] { return ::epoll_pwait(set, &event, 1, -1, nullptr); },
-           [&] { return ::select(bell.fd + 1, asked(), nullptr, nullptr, &left); },
-           [&] { return ::pselect(bell.fd + 1, asked(), nullptr, nullptr, nullptr, nullptr); }}) {
+           [&] { return ::select(expiry.fd + 1, asked(), nullptr, nullptr, &left); },
+           [&] { return ::pselect(expiry.fd + 1, asked(), nullptr, nullptr, nullptr, nullptr); }}) {
     const auto gives_an_expiry = [&] {
       std::uint64_t count = 0;
       ledger.offset -= std::chrono::nanoseconds{10ms}.count();
       require(wait() == 1, "a wait for the timer");
-      return ::read(bell.fd, &count, sizeof count) > 0;
+      return ::read(expiry.fd, &count, sizeof count) > 0;
     };
     // A stall may keep the thread from setting it again in time.
     for (int tries = 0;; require(++tries < 10, "poll")) {
-      require(::timerfd_settime(bell.fd, 0, &setting, nullptr) == 0, "a setting");
+      require(::timerfd_settime(expiry.fd, 0, &setting, nullptr) == 0, "a setting");
       const bool first = gives_an_expiry();
       if (first && gives_an_expiry()) break;
     }

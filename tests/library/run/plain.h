@@ -51,7 +51,7 @@ inline Nanos now() {
 }
 
 // By how much the program's clock is ahead of the truth.
-inline Nanos lead() {
+inline Nanos clock_offset() {
   Nanos least = Nanos::max();
   for (int tries = 0; tries < 8; ++tries) {
     const Nanos before = truth();
@@ -68,7 +68,7 @@ inline void sleep_to(Nanos deadline) {
 
 // The next time of the program's clock at which the truth has this phase.
 inline Nanos time_with_phase(Nanos period, Nanos phase) {
-  return ((truth() - phase) / period + 1) * period + phase + lead();
+  return ((truth() - phase) / period + 1) * period + phase + clock_offset();
 }
 
 inline long sleeps() {

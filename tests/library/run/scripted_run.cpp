@@ -304,9 +304,9 @@ int wait_on_reference(cotime_wait wait, const cotime_reading& since) {
 }
 
 void tell_of_sleep(std::int64_t period, std::int64_t left, std::int64_t spare,
-                   std::optional<std::int64_t> lead) {
+                   std::optional<std::int64_t> advance) {
   const Nanos tick = scripted::truth() + Nanos{left};
-  world->told = {Nanos{period}, tick, Nanos{spare}, lead ? std::optional{Nanos{*lead}} : std::nullopt};
+  world->told = {Nanos{period}, tick, Nanos{spare}, advance ? std::optional{Nanos{*advance}} : std::nullopt};
 }
 
 void* next_definition(std::size_t place) {

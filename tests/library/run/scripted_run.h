@@ -58,7 +58,7 @@ struct ToldSleep {
   Nanos period{};
   Nanos tick{};
   Nanos spare{};
-  std::optional<Nanos> lead;
+  std::optional<Nanos> advance;
 };
 [[nodiscard]] ToldSleep last_told_sleep();
 

@@ -33,7 +33,7 @@ void loop_beside(Nanos deadline, Nanos period) {
 }
 
 void require_on_tick(Nanos deadline, Nanos period) {
-  require((deadline - lead() + 50us) % period < 100us, "the period does not begin on a tick");
+  require((deadline - clock_offset() + 50us) % period < 100us, "the period does not begin on a tick");
 }
 
 void end_pulse_at(Nanos end) {
@@ -54,13 +54,13 @@ void same_deadlines() {
   const Nanos start = now();
   Nanos deadline = start;
   loop(deadline, 5ms, 4);
-  const Nanos first = lead();
+  const Nanos first = clock_offset();
   loop_beside(deadline, 5ms);
   for (int axis = 0; axis < 12; ++axis) {
     std::thread([&] {
       deadline = start + (now() - start) / 5ms * 5ms;
       loop(deadline, 5ms, 4);
-      require(abs(lead() - first) < 2ms, "two threads have other ticks for the same deadline");
+      require(abs(clock_offset() - first) < 2ms, "two threads have other ticks for the same deadline");
     }).join();
   }
 }
@@ -75,9 +75,9 @@ void begins_again() {
 void stages() {
   Nanos deadline = now();
   std::thread([&] { loop(deadline, 1ms, 5); }).join();
-  const Nanos before = lead();
+  const Nanos before = clock_offset();
   loop(deadline = time_with_phase(100ms, 50ms), 100ms, 3);
-  require(lead() > before, "a loop that has ended keeps the next from being punctual");
+  require(clock_offset() > before, "a loop that has ended keeps the next from being punctual");
   std::thread(now).join();
   execute_again();
 }
@@ -97,7 +97,7 @@ void slow_beside_fast() {
   ::dprintf(STDOUT_FILENO, "locked\n");
   for (pollfd input{STDIN_FILENO, POLLIN, 0}; ::poll(&input, 1, 0) == 0;) {
     sleep_to(deadline += 100ms);
-    require(truth() - deadline > before - 3ms, "the slow loop lost its pace");
+    require(truth() - deadline > before - 3ms, "the slow loop lost its rate");
   }
   require(loop(deadline, 100ms, 10) < before + 50ms, "the slow loop stood for a period");
 }
@@ -106,7 +106,8 @@ void fast_after_slow() {
   Nanos deadline = now() - 3s;
   std::thread([&] { loop(deadline, 1s, 3); }).join();
   loop(deadline = time_with_phase(4ms, 2ms), 4ms, 3);
-  require((deadline - lead() + 50us) % 4ms < 100us, "a slow loop keeps a fast one from being punctual");
+  require((deadline - clock_offset() + 50us) % 4ms < 100us,
+          "a slow loop keeps a fast one from being punctual");
 }
 
 void little_to_spare() {
@@ -149,7 +150,7 @@ void several_sleeps() {
 void crowded() {
   const Nanos others = 1ms * std::stol(arguments[0]);
   loop_beside(time_with_phase(others, 500us), others);
-  const Nanos before = lead();
+  const Nanos before = clock_offset();
   Nanos deadline = time_with_phase(20ms, 4ms);
   loop(deadline, 20ms, 3);
   for (int unbroken = 0; unbroken < 10 || (truth() + 2us) % 20ms > 200us;) {
@@ -158,7 +159,8 @@ void crowded() {
     unbroken = skipped == 0 ? unbroken + 1 : 0;
     sleep_to(deadline += (skipped + 1) * 20ms);
   }
-  ::dprintf(STDOUT_FILENO, "%ld\n", (lead() - before) / others);  // The periods that the other has gained.
+  ::dprintf(STDOUT_FILENO, "%ld\n",
+            (clock_offset() - before) / others);  // The periods that the other has gained.
 }
 
 // Its tick is 6 ms after its deadline.
@@ -170,7 +172,7 @@ void pulses() {
   for (Nanos width = 2ms; width < 9ms; width += 700us) {
     sleep_to(deadline += 10ms);
     end_pulse_at(deadline + width);
-    const Nanos tick = (deadline - lead() - 100us) / 10ms * 10ms + 10ms;
+    const Nanos tick = (deadline - clock_offset() - 100us) / 10ms * 10ms + 10ms;
     require(now() >= deadline + width, "a pulse lost more than its loop's lateness");
     cut_short = cut_short || truth() <= tick + width - 1100us;
   }
@@ -199,10 +201,10 @@ void heavy_but_once() {
   Nanos before{};
   for (int tick = 0; tick < 12; ++tick, deadline += 100ms) {
     sleep_to(deadline);
-    if (tick == 3) before = lead();
+    if (tick == 3) before = clock_offset();
     if (tick != 4) std::this_thread::sleep_for(55ms);
   }
-  require(lead() - before < 5ms, "a light tick stepped the clock");
+  require(clock_offset() - before < 5ms, "a light tick stepped the clock");
 }
 
 void counts_anew_for_a_move() {
@@ -286,21 +288,21 @@ void begins_again_beside_its_like() {
   Nanos deadline = time_with_phase(100ms, 1ms);
   std::thread([deadline]() mutable { loop(deadline, 100ms, INT32_MAX); }).detach();
   loop(deadline, 100ms, 4);
-  const Nanos before = lead();
+  const Nanos before = clock_offset();
   const int timer = ::timerfd_create(CLOCK_MONOTONIC, 0);
   Nanos first = time_with_phase(100ms, 90ms);  // Once, since a reading's noise would pass for steering.
   for (int round = 0; round < 3; ++round) {
     set_timer(timer, first, 100ms, TFD_TIMER_ABSTIME);
     first += expiries(timer) * 100ms;
   }
-  require(lead() - before < 10ms, "a steady loop lost its lead");
+  require(clock_offset() - before < 10ms, "a steady loop lost its lead");
 }
 
 void fraction() {
-  const Nanos before = lead();
+  const Nanos before = clock_offset();
   Nanos deadline = time_with_phase(80ms, 55ms);
   loop(deadline, 10ms, 3);
-  require(lead() - before < 10ms, "the clock stepped by over a period");
+  require(clock_offset() - before < 10ms, "the clock stepped by over a period");
 }
 
 void skips_at_random() {
@@ -312,10 +314,10 @@ void skips_at_random() {
 // It corrects its deadlines in the first periods, and then once in each fifty.
 void steered() {
   Nanos deadline = time_with_phase(10ms, 7ms);
-  const Nanos before = lead();
+  const Nanos before = clock_offset();
   for (int tick = 0; tick < 150; ++tick)
     sleep_to(deadline += tick < 5 || tick % 50 == 0 ? 10ms - 1ns * tick : 10ms);
-  require(lead() - before < 3ms, "the clock was stepped");
+  require(clock_offset() - before < 3ms, "the clock was stepped");
 }
 
 void loads() { require(::dlopen(arguments[0].c_str(), RTLD_NOW) != nullptr, "the module was not loaded"); }

@@ -4,7 +4,8 @@ import os
 import sys
 
 import pytest
-from controller import MS, SLEEPS, STEP, WAYS, Controller, lead, report_of, soonest, ticks_in_phase, under_run
+from controller import (MS, SLEEPS, STEP, WAYS, Controller, clock_offset, report_of, soonest, ticks_in_phase,
+                        under_run)
 from rig import PREFIX, run, wait_for
 
 
@@ -27,7 +28,7 @@ def test_each_thread_gets_the_phase_and_all_have_one_clock(press):
     lateness = {period: soonest([tick.lateness for tick in ticks]) for period, ticks in loops.items()}
     assert lateness[3 * MS] < 40_000, "the fastest is punctual"
     assert all(late < period + 40_000 for period, late in lateness.items())
-    assert max(map(lead, loops.values())) - min(map(lead, loops.values())) < 40_000
+    assert max(map(clock_offset, loops.values())) - min(map(clock_offset, loops.values())) < 40_000
     assert len(controller.finish()["loops"]) == 3
 
 
@@ -36,7 +37,7 @@ def test_a_slow_loop_steps_the_clock_by_less_than_the_given_period(press):
     ticks_in_phase(controller, 1, 101 * MS, grid=MS, count=9)
     controller.finish()
     ticks = controller.ticks[1, 101 * MS]
-    assert lead(ticks[2:6]) - lead(ticks[:2]) < 2 * MS
+    assert clock_offset(ticks[2:6]) - clock_offset(ticks[:2]) < 2 * MS
 
 
 @pytest.mark.parametrize("wrapper", [

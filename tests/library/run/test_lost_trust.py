@@ -11,8 +11,8 @@ import sys
 import time
 
 import pytest
-from controller import (MS, PERIODIC, SLEEPS, TIMERS, WAYS, Controller, Tick, in_phase, lead, start_locked,
-                        ticks_in_phase, under_run)
+from controller import (MS, PERIODIC, SLEEPS, TIMERS, WAYS, Controller, Tick, clock_offset, in_phase,
+                        start_locked, ticks_in_phase, under_run)
 from rig import PREFIX, cotime, run, wait_for
 
 
@@ -38,7 +38,8 @@ def test_after_a_move_loops_take_the_new_hosts_phase_and_their_clock_does_not_le
     periods, ahead = {1: 2 * MS, 2: 3 * MS}, ahead_s * 10**9 + 400_000
     controller = Controller(press, ["--period", "1ms", "--on-untrusted", "USR1"],
                             map("{}:{}".format, WAYS, periods.values()))
-    before = {thread: lead(ticks_in_phase(controller, thread, period)) for thread, period in periods.items()}
+    before = {thread: clock_offset(ticks_in_phase(controller, thread, period))
+              for thread, period in periods.items()}
     press.kill(press.daemon)
     press.on_host("mark", "press")
     press.start_daemon("off", "--identity", "other", env=os.environ | {
@@ -48,7 +49,8 @@ def test_after_a_move_loops_take_the_new_hosts_phase_and_their_clock_does_not_le
         controller.next_ticks(20, 1, periods[1])
         press.in_guest("press", "new-epoch")
     for thread, period in periods.items():
-        assert abs(lead(ticks_in_phase(controller, thread, period, -ahead)) - before[thread]) < 50 * MS
+        after = clock_offset(ticks_in_phase(controller, thread, period, -ahead))
+        assert abs(after - before[thread]) < 50 * MS
     assert controller.signals > 0
     controller.finish()
 
@@ -68,7 +70,7 @@ def test_after_a_frozen_pause_a_loop_regains_its_phase_with_no_burst(tmp_path):
     cotime("sim", tmp_path / "pause.toml", "--out", tmp_path / "out", "--app",
            f"sleep 60 | {PREFIX}/bin/cotime run --period 1ms {PERIODIC} sleep:{MS} >{tmp_path}/ticks")
     ticks = [Tick(*map(int, line.split()[2:])) for line in (tmp_path / "ticks").read_text().splitlines()]
-    assert abs(lead(ticks[-100:]) - lead(ticks[:100])) < 50 * MS
+    assert abs(clock_offset(ticks[-100:]) - clock_offset(ticks[:100])) < 50 * MS
     assert any(in_phase(ticks[first:first + 100], MS) for first in range(2100, len(ticks) - 100, 100))
 
 

@@ -4,7 +4,7 @@ import json
 import sys
 
 import pytest
-from controller import MS, TIMERS, Controller, lead, report_of, soonest, ticks_in_phase, under_run
+from controller import MS, TIMERS, Controller, clock_offset, report_of, soonest, ticks_in_phase, under_run
 from rig import PREFIX, run
 
 
@@ -14,7 +14,7 @@ def test_one_thread_may_serve_several_timers(press):
     assert min(soonest([tick.lateness for tick in ticks]) for ticks in timers) < 40_000
     slow = timers[1][40:50]
     fast = [tick for tick in controller.ticks[1, 2 * MS][:] if slow[0].truth < tick.truth][:35]
-    assert abs(lead(fast) - lead(slow)) < 100_000, "the thread has one clock"
+    assert abs(clock_offset(fast) - clock_offset(slow)) < 100_000, "the thread has one clock"
     controller.finish()
 
 

@@ -22,8 +22,8 @@ int timer = -1;
 Nanos next_expiry;
 
 bool is_ready(Nanos patience = 30s) {
-  pollfd bell{timer, POLLIN, 0};
-  return ::poll(&bell, 1, static_cast<int>(patience / 1ms)) == 1;
+  pollfd expiry{timer, POLLIN, 0};
+  return ::poll(&expiry, 1, static_cast<int>(patience / 1ms)) == 1;
 }
 
 void take_expiries(int reads) {
@@ -41,13 +41,13 @@ void start_timer() {
 
 void set_again_and_again() {
   start_timer();
-  const Nanos before = lead();
+  const Nanos before = clock_offset();
   for (int round = 0; round < 16; ++round) {
     set_timer(timer, next_expiry = time_with_phase(kPeriod, kPeriod / 2) + kPeriod, kPeriod,
               TFD_TIMER_ABSTIME);
     take_expiries(1 + round % 2);
   }
-  require(lead() - before < 2 * kPeriod + 2ms, "the clock runs fast");
+  require(clock_offset() - before < 2 * kPeriod + 2ms, "the clock runs fast");
 }
 
 // Each process has every other expiry. Either may be held up between the kernel's answer and its next
@@ -147,11 +147,11 @@ void overruns_once() {
 void polled_unseen() {
   timer = ::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
   set_timer(timer, 10ms, 10ms);
-  pollfd bell{timer, POLLIN, 0};
-  ::poll(&bell, 1, 0);
+  pollfd expiry{timer, POLLIN, 0};
+  ::poll(&expiry, 1, 0);
   int refusals = 0;
   for (int round = 0; round < 30; ++round)
-    refusals += ::syscall(SYS_poll, &bell, 1, -1) == 1 && expiries(timer) == 0 ? 1 : 0;
+    refusals += ::syscall(SYS_poll, &expiry, 1, -1) == 1 && expiries(timer) == 0 ? 1 : 0;
   require(refusals < 5, "a readable timer gave nothing");
 }
 

@@ -8,12 +8,12 @@ namespace cotime::run::scripted {
 namespace {
 
 // Call it at the tick.
-void expect_told(Nanos spare, std::optional<Nanos> lead) {
+void expect_told(Nanos spare, std::optional<Nanos> advance) {
   const ToldSleep told = last_told_sleep();
   EXPECT_EQ(told.period, 1ms);
   EXPECT_LT(std::chrono::abs(told.tick - truth() / 1ms * 1ms), 5us);
   EXPECT_LE(std::chrono::abs(told.spare - spare), kKernelLatency + 5us);
-  EXPECT_EQ(told.lead, lead);
+  EXPECT_EQ(told.advance, advance);
 }
 
 TEST(ToldSleeps, ASleepingLoopTellsItsTickAndItsSpareTimeAndWhetherItWakesEarlyToSpin) {
