@@ -120,32 +120,49 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   const Round round = as_readers_met_it(before, next, circumstances);
   const Cause cause = causes_.follow(facts_of(round, diagnostics));
 
-  book_time_outside(round, follow_dropouts(round, cause));
+  const Nanos outside = follow_dropouts(round, cause);
+  book_time_outside(round, outside);
   if (round.resets_lost_clock) {
     bridge_lost_page(round, cause);
-  } else if (ever_synced_ && !clock::names_timescale(before.epoch, round.next.epoch) &&
-             before.ceiling != Status::kUnsynced) {
-    // Dropouts are dated by a clock that was right, so a step within their timescale moves none.
+  } else if (changes_timescale(before, round)) {
+    // Dropouts are dated by a clock that was right, so only a step to another timescale moves their dates.
     shift_dates(round.fresh.time - round.aged.time);
   }
-  if (round.fresh.status != Status::kUnsynced) keep_dates_before(report_, round.fresh.time);
-  if (round.is_synced()) {
-    const RawTime in_force = std::max(round.now, circumstances.in_force);
-    dates_.end_dropout(report_, clock::time_at(round.next, in_force), in_force);
-  }
+  settle_dates(round);
+
   follow_handles(round);
   follow_errors(round);
   if (is_answered()) confirmation_.note_exchange(report_, round.next, !was_answered_);
   write_standing(round, diagnostics);
+  prepare_for_next(round);
+}
 
+// False before the first SYNCED, since no dropout has a date yet.
+bool Statistics::changes_timescale(const clock::ClockModel& before, const Round& round) const {
+  return ever_synced_ && before.ceiling != Status::kUnsynced &&
+         !clock::names_timescale(before.epoch, round.next.epoch);
+}
+
+// No date may lie in the clock's future. A dropout ends only when readers get the new model, which is after
+// the round if the agent was held up.
+void Statistics::settle_dates(const Round& round) {
+  if (round.fresh.status != Status::kUnsynced) keep_dates_before(report_, round.fresh.time);
+  if (!round.is_synced()) return;
+  const RawTime in_force = std::max(round.now, round.circumstances.in_force);
+  dates_.end_dropout(report_, clock::time_at(round.next, in_force), in_force);
+}
+
+// Keeps what the next round is to be compared with, and forgets this one's samples.
+void Statistics::prepare_for_next(const Round& round) {
+  const Circumstances& met = round.circumstances;
   ever_synced_ = ever_synced_ || round.is_synced();
   published_ = round.next;
   first_round_ = false;
-  undisturbed_ = {.reference_is_fine = circumstances.reference_is_fine,
-                  .steering_limit_ppm = circumstances.steering_limit_ppm,
-                  .has_stragglers = circumstances.has_stragglers,
-                  .marker = circumstances.marker,
-                  .alarm = circumstances.alarm};
+  undisturbed_ = {.reference_is_fine = met.reference_is_fine,
+                  .steering_limit_ppm = met.steering_limit_ppm,
+                  .has_stragglers = met.has_stragglers,
+                  .marker = met.marker,
+                  .alarm = met.alarm};
   spot_checked_.reset();
   was_answered_ = is_answered();
   quickest_in_round_ = {kUnbounded, kUnbounded};
@@ -260,21 +277,14 @@ void Statistics::add_lost_clock(const Round& round, CauseFinder::Round& facts) c
 
 // Returns the part of the gap that lay outside SYNCED.
 Nanos Statistics::follow_dropouts(const Round& round, Cause cause) {
-  const bool handed_over = round.circumstances.handed_over;
   Nanos outside{};
   if (round.was_synced) {
     // The last agent may have died between publishing SYNCED and reporting that.
     if (report_.dropouts > 0)
       dates_.end_dropout(report_, clock::time_at(published_, round.start), round.start);
-    if (round.aged.status != Status::kSynced || !round.is_synced() || handed_over) {
-      // A disruption or a loss came at some moment since the last round, which the counter cannot tell.
-      const bool is_undated = handed_over || (round.is_disrupted() && !round.marked_after_margin);
-      const Nanos inside = is_undated ? Nanos{} : margin_at_start(round);
-      outside = round.gap - inside;
-      begin_dropout(cause, clock::time_at(published_, round.start + inside));
-      confirmation_.await_exchange(published_.target);
-      if (cause == Cause::kReferenceBroke) dates_.note_alarm(round.start + inside);
-    }
+    const bool stayed_synced =
+        round.aged.status == Status::kSynced && round.is_synced() && !round.circumstances.handed_over;
+    if (!stayed_synced) outside = leave_synced(round, cause);
   } else if (published_.ceiling != Status::kUnsynced && says_synced(report_)) {
     // The last agent died between taking the bound away and reporting that.
     outside = round.gap;
@@ -287,6 +297,19 @@ Nanos Statistics::follow_dropouts(const Round& round, Cause cause) {
   if (round.is_disrupted() && round.circumstances.disruption != Disruption::kAlarm) dates_.forget_alarm();
   if (causes_.since_marker() > CauseFinder::kRecovery) unplan_dropout(cause);
   return outside;
+}
+
+// Begins a dropout in a round that started SYNCED. Returns the part of the gap that lay outside SYNCED.
+Nanos Statistics::leave_synced(const Round& round, Cause cause) {
+  // A disruption or a loss came at some moment since the last round, which the counter cannot tell. So the
+  // whole gap counts as outside.
+  const bool is_undated =
+      round.circumstances.handed_over || (round.is_disrupted() && !round.marked_after_margin);
+  const Nanos inside = is_undated ? Nanos{} : margin_at_start(round);
+  begin_dropout(cause, clock::time_at(published_, round.start + inside));
+  confirmation_.await_exchange(published_.target);
+  if (cause == Cause::kReferenceBroke) dates_.note_alarm(round.start + inside);
+  return round.gap - inside;
 }
 
 void Statistics::begin_dropout(Cause cause, HostTime began) {

@@ -107,15 +107,19 @@ class Statistics {
   void add_lost_clock(const Round& round, CauseFinder::Round& facts) const;
 
   [[nodiscard]] Nanos follow_dropouts(const Round& round, records::Cause cause);
+  [[nodiscard]] Nanos leave_synced(const Round& round, records::Cause cause);
   void begin_dropout(records::Cause cause, HostTime began);
   void unplan_dropout(records::Cause cause);
   void book_time_outside(const Round& round, Nanos outside);
   void bridge_lost_page(const Round& round, records::Cause cause);
+  [[nodiscard]] bool changes_timescale(const clock::ClockModel& before, const Round& round) const;
   void shift_dates(Nanos step);
+  void settle_dates(const Round& round);
   void follow_handles(const Round& round);
   void follow_errors(const Round& round);
   void write_standing(const Round& round, const records::SyncReport& diagnostics);
   void note_discards();
+  void prepare_for_next(const Round& round);
 
   std::optional<records::GuestReport> inherited_;
   records::GuestReport report_;

@@ -18,7 +18,7 @@
 namespace cotime::host {
 namespace {
 
-// One may have been under way.
+// One report proves nothing, since it may have been under way as the guest was shut down.
 constexpr int kReportsOfAnOrphan = 2;
 // Several rounds at the slowest rate. The mapping keeps the deleted file's memory until then.
 constexpr std::chrono::seconds kSilenceOfAStoppedGuest{5};
@@ -60,6 +60,20 @@ std::shared_ptr<const platform::Mapping> blank_region() try {
 }  // namespace
 
 bool Orphans::Departed::runs_on() const { return unended || stranded || reports == kReportsOfAnOrphan; }
+
+bool Orphans::Departed::has_ended(std::chrono::steady_clock::time_point now) const {
+  const bool is_silent = report == 0 || now - heard > kSilenceOfAStoppedGuest;
+  return is_silent && !unended && !held;
+}
+
+// An agent that runs on goes on writing reports into the deleted file, which is still mapped here.
+void Orphans::Departed::follow_reports(std::chrono::steady_clock::time_point now) {
+  const std::uint64_t latest = report_in(view);
+  if (latest == report) return;
+  report = latest;
+  reports = std::min(reports + 1, kReportsOfAnOrphan);
+  heard = now;
+}
 
 // The first look at the guests should already know the answer.
 Orphans::Orphans(std::filesystem::path regions, const std::filesystem::path& state)
@@ -103,50 +117,74 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
   const auto now = std::chrono::steady_clock::now();
   const std::set<std::string> names = names_of(present);
   if (present.empty() && !refused.empty()) monitor::note_all_refused(regions_);
+
   const std::scoped_lock lock(mutex_);
-  const auto depart = [&](GuestView view) {
-    view.deleted = true;
-    departed_.push_back({.view = view, .report = report_in(view), .heard = now});
-  };
   for (const GuestView& view : std::exchange(present_, std::move(present))) {
-    if (!names.contains(view.name)) depart(view);
+    if (!names.contains(view.name)) add_departed(view, now);
   }
+
+  // The rest reads several folders. So while nothing happens, it is done only every few seconds.
   const bool has_searched = follow_search(now);
-  const std::uint64_t launches = platform::imprint_of(platform::facts_of(vm::Places{}.running()));
-  if (std::exchange(launches_, launches) == launches && now < next_look_ && departed_.empty() &&
-      refused.empty() && !has_searched)
-    return;
+  const bool launches_changed = follow_launches();
+  const bool is_quiet = !has_searched && !launches_changed && departed_.empty() && refused.empty();
+  if (is_quiet && now < next_look_) return;
   next_look_ = now + kLookAtLaunches;
   doubts_the_record_ = doubts_the_record_ && regions::may_have_lost_a_vm(regions_);
 
+  update_departed(find_unended(std::move(refused), names), stranded, now);
+  // A guest is no orphan once it is served again, or once nothing shows that it runs.
+  std::erase_if(departed_, [&](const Departed& guest) {
+    return names.contains(guest.view.name) || guest.has_ended(now);
+  });
+  write_note();
+}
+
+// True if the hook's records of running VMs have changed since the last call.
+bool Orphans::follow_launches() {
+  const std::uint64_t launches = platform::imprint_of(platform::facts_of(vm::Places{}.running()));
+  return std::exchange(launches_, launches) != launches;
+}
+
+// The guests that have no region in service, though something other than a report shows that they run.
+std::set<std::string> Orphans::find_unended(std::set<std::string> refused,
+                                            const std::set<std::string>& served) const {
   std::set<std::string> unended = vm::launched_without_region(regions_);
   unended.insert(strays_.guests.begin(), strays_.guests.end());
   unended.merge(refused);
-  std::ranges::set_difference(guests_left_in(earlier_folders_), names, std::inserter(unended, unended.end()));
+  std::ranges::set_difference(guests_left_in(earlier_folders_), served,
+                              std::inserter(unended, unended.end()));
+  return unended;
+}
+
+void Orphans::add_departed(GuestView view, std::chrono::steady_clock::time_point now) {
+  view.deleted = true;
+  departed_.push_back({.view = view, .report = report_in(view), .heard = now});
+}
+
+void Orphans::update_departed(std::set<std::string> unended, const std::set<std::string>& stranded,
+                              std::chrono::steady_clock::time_point now) {
   for (Departed& guest : departed_) {
     guest.unended = unended.erase(guest.view.name) > 0;
     guest.held = stranded.contains(guest.view.name);
     guest.stranded = guest.held && now - guest.left > kLongestVisit;
-    if (const std::uint64_t report = report_in(guest.view); std::exchange(guest.report, report) != report) {
-      guest.reports = std::min(guest.reports + 1, kReportsOfAnOrphan);
-      guest.heard = now;
-    }
+    guest.follow_reports(now);
   }
+  // The names that remain are of guests whose regions this daemon has not mapped.
   for (const std::string& name : unended) {
     if (const auto blank = blank_region()) {
-      depart({name, transport::identity_of(name), blank});
+      add_departed({name, transport::identity_of(name), blank}, now);
       departed_.back().unended = true;
     }
   }
-  std::erase_if(departed_, [&](const Departed& guest) {
-    const bool has_stopped = guest.report == 0 || now - guest.heard > kSilenceOfAStoppedGuest;
-    return names.contains(guest.view.name) || (has_stopped && !guest.unended && !guest.held);
-  });
+}
+
+// `cotime status` learns of the orphans from this note. If it cannot be written, the next call tries again.
+void Orphans::write_note() {
   std::set<std::string> orphans;
   for (const Departed& guest : departed_) {
     if (guest.runs_on()) orphans.insert(guest.view.name);
   }
-  if (strays_.may_be_more) orphans.insert("?");
+  if (strays_.may_be_more) orphans.insert("?");  // It stands for any that cannot be named.
   if (orphans != noted_ && monitor::note_orphans(regions_, orphans)) noted_ = orphans;
 }
 

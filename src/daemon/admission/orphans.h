@@ -46,9 +46,19 @@ class Orphans {
     std::chrono::steady_clock::time_point left = heard;
 
     [[nodiscard]] bool runs_on() const;
+    [[nodiscard]] bool has_ended(std::chrono::steady_clock::time_point now) const;
+    void follow_reports(std::chrono::steady_clock::time_point now);
   };
 
+  // The steps of follow(), which holds the mutex for them.
   bool follow_search(std::chrono::steady_clock::time_point now);
+  bool follow_launches();
+  [[nodiscard]] std::set<std::string> find_unended(std::set<std::string> refused,
+                                                   const std::set<std::string>& served) const;
+  void add_departed(GuestView view, std::chrono::steady_clock::time_point now);
+  void update_departed(std::set<std::string> unended, const std::set<std::string>& stranded,
+                       std::chrono::steady_clock::time_point now);
+  void write_note();
 
   std::filesystem::path regions_;
   std::future<regions::Strays> search_;

@@ -82,55 +82,80 @@ void SystemClockModel::note(platform::SystemClock::Setting setting) {
 }
 
 bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::uint64_t timescale) {
-  records::Segment& segment = translation_.segment;
   const Nanos half = (look.after - look.before) / 2;
   const HostTime at = look.before + half;
-  if (segment.timescale != timescale || (last_ && at <= last_->at)) last_.reset();
-  // A new region has no history, so the stretch that comes twice must be remembered here as well.
-  if (segment.timescale != timescale) {
-    passed_twice_ = set_back_ > 0ns ? at + std::exchange(set_back_, {}) : HostTime{};
-  } else if (at < segment.until) {
-    passed_twice_ = std::max(passed_twice_, segment.until + records::kLongestUnwatched);
-  }
-  segment.timescale = timescale;
+  follow_reference(at, timescale);
   translation_.standing = kernel.standing;
 
   if (may_be_either_side_of_a_leap(look, kernel)) return false;
   const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
   const std::uint64_t doubt = doubt_of_leap(look);
+  // A leap second must not look like a step, so it is taken out of UTC first.
   const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
   const OffsetAt point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
-  const bool first = !last_;
 
-  bool joined = false;
-  const double hidden = first ? 0 : hidden_step(point);
-  if (first) {
+  const bool is_first = !last_;
+  if (is_first) {
     restart_proof(point);
+    begin_after_break(point);
   } else {
-    const Nanos gap = at - last_->at;
-    const bool relied_on = limit_in_force();
-    const bool stepped = std::abs(real(point.offset - last_->offset)) >
-                         kKernelSteering * real(gap) + point.error + last_->error;
-    const bool broken = !keeps_limit(point) && relied_on;
-    if (broken) note_breach(at);
-    translation_.breaches += broken && !stepped && !just_set_ ? 1 : 0;
-    joined = tai_is_continuous && !stepped && !broken && gap <= records::kLongestUnwatched;
+    add_after_last(point, tai_is_continuous);
   }
+  last_ = point;
 
-  if (!joined) {
-    segment.unbroken_since = std::max(at, passed_twice_);
-    open_segment(point);
-  } else if (segment.calendar != calendar_ || !extend_segment(point, hidden)) {
-    open_segment(*last_);
-    static_cast<void>(extend_segment(point, hidden));  // Any two points lie on a line.
-  }
+  records::Segment& segment = translation_.segment;
   if (look.settable) segment.flags |= records::Segment::kSettable;
   segment.flags = (segment.flags & ~records::Segment::kLeapInDoubt) | doubt;
-  last_ = point;
-  if (translation_.limit == SteeringLimit::kSuspended && at - kept_since_ >= hold_down_)
-    translation_.limit = SteeringLimit::kInForce;
+  const bool has_served_hold_down =
+      translation_.limit == SteeringLimit::kSuspended && at - kept_since_ >= hold_down_;
+  if (has_served_hold_down) translation_.limit = SteeringLimit::kInForce;
   bound_future(point);
-  return !first;
+  return !is_first;
+}
+
+// The last look is no use if the reference has a new timescale, or has gone back. Some of its times may then
+// come twice. A new region has no history that would show that, so it must be remembered here as well.
+void SystemClockModel::follow_reference(HostTime at, std::uint64_t timescale) {
+  records::Segment& segment = translation_.segment;
+  if (segment.timescale != timescale) {
+    last_.reset();
+    passed_twice_ = set_back_ > 0ns ? at + std::exchange(set_back_, {}) : HostTime{};
+    segment.timescale = timescale;
+    return;
+  }
+  if (last_ && at <= last_->at) last_.reset();
+  if (at < segment.until) passed_twice_ = std::max(passed_twice_, segment.until + records::kLongestUnwatched);
+}
+
+// Joins the point to the last one, unless something may have happened between them that no line can bound.
+void SystemClockModel::add_after_last(const OffsetAt& point, bool tai_is_continuous) {
+  const double hidden = hidden_step(point);
+  const bool was_only_steered = check_steering(point);
+  const bool was_watched = point.at - last_->at <= records::kLongestUnwatched;
+  if (!tai_is_continuous || !was_only_steered || !was_watched) return begin_after_break(point);
+
+  if (translation_.segment.calendar == calendar_ && extend_segment(point, hidden)) return;
+  // The new segment starts at the last point, so that no time is left uncovered.
+  open_segment(*last_);
+  static_cast<void>(extend_segment(point, hidden));  // Any two points lie on a line.
+}
+
+// False if the clock has been stepped since the last look, or has broken a limit that readers relied on.
+bool SystemClockModel::check_steering(const OffsetAt& point) {
+  const double most_steered = kKernelSteering * real(point.at - last_->at) + point.error + last_->error;
+  const bool stepped = std::abs(real(point.offset - last_->offset)) > most_steered;
+  // The proof takes the point even while the limit is suspended, since it must show when that can end.
+  if (keeps_limit(point) || !limit_in_force()) return !stepped;
+  note_breach(point.at);
+  // A step breaks the limit too, but says nothing of how the clock is steered. So it is not counted here.
+  if (!stepped && !just_set_) ++translation_.breaches;
+  return false;
+}
+
+// Opens a segment that claims nothing of the time before `point`.
+void SystemClockModel::begin_after_break(const OffsetAt& point) {
+  translation_.segment.unbroken_since = std::max(point.at, passed_twice_);
+  open_segment(point);
 }
 
 bool SystemClockModel::break_off() {

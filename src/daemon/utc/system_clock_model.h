@@ -74,6 +74,10 @@ class SystemClockModel {
     double error = 0;
   };
 
+  void follow_reference(HostTime at, std::uint64_t timescale);
+  void add_after_last(const OffsetAt& point, bool tai_is_continuous);
+  [[nodiscard]] bool check_steering(const OffsetAt& point);
+  void begin_after_break(const OffsetAt& point);
   [[nodiscard]] std::uint64_t doubt_of_leap(const Look& look);  // As a segment's flag.
   [[nodiscard]] bool leap_is_due(const Look& look) const;
   [[nodiscard]] bool may_be_either_side_of_a_leap(const Look& look, const KernelReport& kernel) const;
