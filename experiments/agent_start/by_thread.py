@@ -44,7 +44,8 @@ def measure(prefix: Path) -> None:
     with ExitStack() as stack:
         out = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         rig = SimpleNamespace(prefix=prefix, out=out, packaged_weight=None, real_time="all",
-                              tool=lambda name: ["env", f"LD_LIBRARY_PATH={prefix}/lib", f"{TOOLS}/bench/{name}"])
+                              tool=lambda name: ["env", f"LD_LIBRARY_PATH={prefix}/lib",
+                                                 f"{TOOLS}/bench/{name}"])
         host = FullHost(rig, stack, Layout(int(GUESTS), int(CORES)), ["--oscillator", OSCILLATOR])
         watch = stack.enter_context(watching(rig, host.clocks, host.other_cores))
         time.sleep(1 + int(GUESTS) / 200)
@@ -56,7 +57,8 @@ def measure(prefix: Path) -> None:
             share = (before - earlier, seconds * int(GUESTS))
             kinds = sorted({kind for kind, _ in share[0]})
             print(f"  {phase}:", ", ".join(f"{kind} {share[0][kind, 'ns'] / 1e6 / share[1]:.3f} "
-                                           f"({share[0][kind, 'switches'] / share[1]:.1f})" for kind in kinds))
+                                           f"({share[0][kind, 'switches'] / share[1]:.1f})"
+                                           for kind in kinds))
 
         began = host.boot()
         print(f"{prefix}: SYNCED after {watch.wait_until_synced(began, 20)} s")

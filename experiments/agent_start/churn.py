@@ -52,7 +52,8 @@ def run(prefix: str, out: Path) -> None:
     user, _, system, idle, _, _, _, stolen = (100 * each // sum(spent) for each in spent)
     report = json.loads((out / "report.json").read_text())
     boots = [each for guest in report["guests"] for each in guest["recoveries"] if each["after"] == "boot"]
-    first, later = ([each["took_ns"] / 1e9 for each in boots if (each["at"] > 4.5) == late] for late in (0, 1))
+    first, later = ([each["took_ns"] / 1e9 for each in boots if (each["at"] > 4.5) == late]
+                    for late in (0, 1))
     late = [max(fault["late_ns"][edge] for fault in report["faults"]) / 1e9 for edge in ("begin", "end")]
     print(prefix, "held" if report["held"] else "BROKEN", f"dropouts {report['worst']['dropouts']['value']}",
           f"| boot {spread(first)} | {len(later)} reboots {spread(later)} | late {late[0]:.2f} {late[1]:.2f}",

@@ -1,9 +1,10 @@
 """How long an axis on TAI stops, in its VM's own running time, at each of ten live migrations.
 
-    PYTHONPATH=tests/support:tests/packaging python3 experiments/moves/measure.py build/packages [--consent-of-vm]
+    PYTHONPATH=tests/support:tests/packaging \\
+        python3 experiments/moves/measure.py build/packages [--consent-of-vm]
 
-A new QEMU has to translate all of the guest's code again, which no hardware does. So ten marked pauses follow,
-which the guest recovers from in the same way, but in a QEMU that has that code.
+A new QEMU has to translate all of the guest's code again, which no hardware does. So ten marked pauses
+follow, which the guest recovers from in the same way, but in a QEMU that has that code.
 
 Release 0.7.0's hosts have no `may_change_epoch`, so give its packages the option. It needs three quiet cores.
 """
@@ -34,8 +35,9 @@ def measure(packages: Path, consent_of_vm: bool, stack: contextlib.ExitStack) ->
         return process
 
     settings = "steering_limit_ppm = 10\n" + ("" if consent_of_vm else "may_change_epoch = true")
-    here, there = power_on_cell(start, shared, f"mkdir -p /etc/cotime/host.conf.d; cd /etc/cotime/host.conf.d;"
-                                               f"echo '{settings}' >cell.toml", packages)
+    here, there = power_on_cell(start, shared,
+                                f"mkdir -p /etc/cotime/host.conf.d; cd /etc/cotime/host.conf.d;"
+                                f"echo '{settings}' >cell.toml", packages)
     image = image_with_axis(shared / "image", packages)
     image.enable("cotime-guest")
     here.define_linux("press", image.pack(), None)
@@ -57,8 +59,10 @@ def measure(packages: Path, consent_of_vm: bool, stack: contextlib.ExitStack) ->
     for _ in range(PAUSES):
         here.run("sh", "-ec", "virsh suspend press; cotime mark press; virsh resume press; sleep 0.7")
     paused = stops(shell)[len(starts):]
-    return {"at_moves_ms": [round(now["stop_ns"] / 1e6) for last, now in pairs if now["epoch"] != last["epoch"]],
-            "between_ms": [round(now["stop_ns"] / 1e6) for last, now in pairs if now["epoch"] == last["epoch"]],
+    return {"at_moves_ms": [round(now["stop_ns"] / 1e6) for last, now in pairs
+                            if now["epoch"] != last["epoch"]],
+            "between_ms": [round(now["stop_ns"] / 1e6) for last, now in pairs
+                           if now["epoch"] == last["epoch"]],
             "at_pauses_ms": [round(now["stop_ns"] / 1e6) for now in paused],
             "ticks_twice": sum(now["to_ns"] <= now["from_ns"] for now in starts), "with_stated_rate": stated}
 

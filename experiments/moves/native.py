@@ -26,7 +26,8 @@ def housekeeping_ms(pid: int) -> float:
 
 def measure(programs: Path, folder: str) -> None:
     def start_daemon(number: int) -> "subprocess.Popen[bytes]":
-        return subprocess.Popen([programs / "cotime-host", "--regions", f"{folder}/regions", "--metrics", "off",
+        return subprocess.Popen([programs / "cotime-host", "--regions", f"{folder}/regions", "--metrics",
+                                 "off",
                                  "--state", f"{folder}/host{number % 2}", "--identity", f"host{number % 2}",
                                  "--reference", ("raw", "monotonic")[number % 2], "--time-source", "off",
                                  "--steering-limit-ppm", "10", "--may-change-epoch"])

@@ -64,16 +64,19 @@ with stack:
         time.sleep(1)
         shares.append(Counter())
         for thread, (kind, where, ran) in threads(programs).items():
-            shares[-1][kind, where] += (ran - before.get(thread, (0, 0, 0))[2]) / 1e7 / (time.monotonic() - began)
+            shares[-1][kind, where] += ((ran - before.get(thread, (0, 0, 0))[2]) / 1e7
+                                        / (time.monotonic() - began))
         for where in map(str, cores):
-            shares[-1]["normal", where] = sum(shares[-1][kind, where] for kind in ("daemon", "agents", "loop"))
+            shares[-1]["normal", where] = sum(shares[-1][kind, where]
+                                              for kind in ("daemon", "agents", "loop"))
     back = ""
     if prefix != "none":
         subprocess.run([f"{prefix}/bin/cotime", "mark", "--all", *map(str, regions)], capture_output=True)
         began = time.monotonic()
         for number in range(4):
             now = [f"{prefix}/bin/cotime", "now", "--json", "--clock", f"{folder}/c{number}"]
-            while b'"SYNCED' not in subprocess.run(now, capture_output=True).stdout and time.monotonic() < began + float(os.environ.get("PATIENCE", 4)):
+            while (b'"SYNCED' not in subprocess.run(now, capture_output=True).stdout
+                   and time.monotonic() < began + float(os.environ.get("PATIENCE", 4))):
                 time.sleep(0.02)
         back = f", back from a marker in {time.monotonic() - began:.2f} s"
     for each in loops:

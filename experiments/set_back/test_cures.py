@@ -27,7 +27,8 @@ CURES = {"none": ":",
 
 @pytest.mark.parametrize("cure", CURES)
 def test_cure(vm, cure):  # noqa: F811
-    vm.sh(f"echo {WATCH.replace('CURE', CURES[cure]).encode().hex()} | xxd -r -p > /tmp/watch; : > /tmp/cures")
+    vm.sh(f"echo {WATCH.replace('CURE', CURES[cure]).encode().hex()} | xxd -r -p > /tmp/watch;"
+          " : > /tmp/cures")
     vm.sh("sh /tmp/watch >/tmp/watch.log 2>&1 &")
     for _ in range(3):
         comparisons(vm, 1)

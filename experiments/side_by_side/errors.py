@@ -45,6 +45,7 @@ for number, prefix in enumerate(prefixes):
     its = errors[number::len(prefixes)]
     sizes = sorted(abs(error) for each in its for error in each)
     print(f"{prefix}: mean {statistics.mean(map(statistics.mean, its)):.0f} ns,",
-          f"deviation {statistics.mean(map(statistics.stdev, its)):.1f}, p99 {sizes[len(sizes) * 99 // 100]},",
+          f"deviation {statistics.mean(map(statistics.stdev, its)):.1f},",
+          f"p99 {sizes[len(sizes) * 99 // 100]},",
           f"the median guest's worst {statistics.median(max(map(abs, each)) for each in its):.0f},",
           f"worst {sizes[-1]}")

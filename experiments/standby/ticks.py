@@ -1,4 +1,4 @@
-"""For `cotime sim --app`: fires on TAI a hundred times a second, and fails if a tick after the first is untrusted.
+"""For `cotime sim --app`: fires on TAI at 100 Hz, and fails if a tick after the first is untrusted.
 
     PYTHONPATH=python LD_LIBRARY_PATH=build/lib \
       build/bin/cotime sim experiments/standby/24-on-tai.toml --app 'python3 experiments/standby/ticks.py 93'

@@ -49,7 +49,8 @@ def rows_in(file: Path) -> list[Row]:
 class Record:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.faults = sorted(json.loads((folder / "faults.json").read_text()), key=lambda fault: fault["from"])
+        self.faults = sorted(json.loads((folder / "faults.json").read_text()),
+                             key=lambda fault: fault["from"])
         self.steps = self.of_kind("step")
         self.stalls = [list(struct.iter_unpack("2q", file.read_bytes())) for file in folder.glob("*.stalls")]
         self.counts: Counter[str] = Counter(" ".join([f["kind"], f.get("signal", "")]) for f in self.faults)
@@ -77,7 +78,8 @@ class Record:
 
     def stalled(self, start: int, end: int) -> list[int]:
         """The longest stall of each core in that time, in ms."""
-        return sorted(max([0] + [(b - a) // MS for a, b in core if a < end and b > start]) for core in self.stalls)
+        return sorted(max([0] + [(b - a) // MS for a, b in core if a < end and b > start])
+                      for core in self.stalls)
 
     def check_bound(self, name: str, what: str, row: Row) -> None:
         reading = getattr(row, what)
@@ -101,7 +103,8 @@ class Record:
         if not late:
             self.worst[f"ms until a step reached {what}"] = max(self.worst[f"ms until a step reached {what}"],
                                                                 (asked - seen) // MS)
-        self.require(late or asked < seen + 20 * MS, f"the bound of {what} is true", name, (asked - step) / MS,
+        self.require(late or asked < seen + 20 * MS, f"the bound of {what} is true", name,
+                     (asked - step) / MS,
                      "ms after a step; stalls", self.stalled(step, row.after), row)
 
     def check_tick(self, name: str, row: Row) -> None:
@@ -118,17 +121,21 @@ class Record:
         promised = 0
         for last, row in pairwise(rows):
             was, now = last.reading, row.reading
-            self.require(now.epoch != was.epoch or now.time >= was.time, "a handle never goes back", name, last, row)
+            self.require(now.epoch != was.epoch or now.time >= was.time, "a handle never goes back", name,
+                         last, row)
             if (was.epoch, was.disruptions) != (now.epoch, now.disruptions):
                 promised = 0
                 continue
             promised = max(promised, last.synced_until)
-            self.require(now.status == SYNCED or now.time > promised, "SYNCED lasts as long as it said", name, row)
+            self.require(now.status == SYNCED or now.time > promised, "SYNCED lasts as long as it said", name,
+                         row)
             if was.status == now.status == SYNCED:
                 self.require((row.before - last.after) * 0.9995 <= now.time - was.time
-                             <= (row.after - last.before) * 1.0005, "it slews by 500 ppm at most", name, last, row)
+                             <= (row.after - last.before) * 1.0005, "it slews by 500 ppm at most", name, last,
+                             row)
             if {last.tick_result, row.tick_result} <= {0, 1}:
-                self.require(row.deadline - last.deadline == (row.missed + 1) * PERIOD, "each tick is counted once",
+                self.require(row.deadline - last.deadline == (row.missed + 1) * PERIOD,
+                             "each tick is counted once",
                              name, last, row)
 
     def check_order(self, guest: str, applications: list[list[Row]]) -> None:
@@ -142,7 +149,7 @@ class Record:
             heapq.heappush(ended, (row.after, row.reading.epoch, row.reading.time))
 
     def excuses(self, guest: str, what: str) -> Iterator[tuple[int, int]]:
-        """The times in which the manual lets SYNCED end. A step suspends the steering limit for 10 s, doubling."""
+        """When the manual lets SYNCED end. A step suspends the steering limit for 10 s, doubling."""
         for fault in self.of_kind("both", "settings", "step", "pause"):
             if fault.get("guest", guest) != guest:
                 continue
@@ -175,11 +182,13 @@ class Record:
         for fault in self.of_kind("agent"):
             if "version" in fault["saved"]:
                 self.counts["acknowledged saves"] += 1
-                self.require(fault["found"].get("version", 0) >= fault["saved"]["version"], "a save is durable", fault)
+                self.require(fault["found"].get("version", 0) >= fault["saved"]["version"],
+                             "a save is durable", fault)
 
     def check(self) -> None:
         self.check_saves()
-        for guest, files in groupby(sorted(self.folder.glob("*.calls")), lambda file: file.stem.split("+")[0]):
+        for guest, files in groupby(sorted(self.folder.glob("*.calls")),
+                                    lambda file: file.stem.split("+")[0]):
             applications = {file.stem: rows_in(file) for file in files}
             self.check_order(guest, list(applications.values()))
             for name, rows in applications.items():

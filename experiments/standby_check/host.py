@@ -89,7 +89,8 @@ class Host:
         self.running.pop(name).wait(20)
 
     def boot(self, guest: str, oscillator: str, build: Path | None = None) -> None:
-        self.agents[guest] = [(build or self.build) / "bin/cotime-guest", "--regions", self.regions, "--name", guest,
+        self.agents[guest] = [(build or self.build) / "bin/cotime-guest", "--regions", self.regions, "--name",
+                              guest,
                               "--clock", self.clock(guest), "--state", self.folder / guest / "state",
                               "--oscillator", oscillator]
         self.clock(guest).parent.mkdir(exist_ok=True)

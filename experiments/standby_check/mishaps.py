@@ -24,7 +24,8 @@ def tell(host: Host, when: str) -> None:
     print(f"  {when}: served by {status.get('served_by')}, standby {status.get('standby', {}).get('state')},",
           f"doctor {host.tool('doctor').returncode}, guests",
           [f"{now.get('status')}/{now.get('tai_status')}" for now in readings],
-          "ended:", [name for name, process in host.running.items() if process.poll() is not None], flush=True)
+          "ended:", [name for name, process in host.running.items() if process.poll() is not None],
+          flush=True)
 
 
 def zero(file: Path) -> None:
@@ -65,7 +66,8 @@ def remove(host: Host) -> None:
 # These may also happen while the daemon is dead.
 LOSSES: dict[str, Callable[[Host], object]] = {
     "folder-deleted": lambda host: shutil.rmtree(host.regions, ignore_errors=True),
-    "folder-moved": lambda host: (host.regions.rename(host.folder / "moved"), host.regions.mkdir(exist_ok=True)),
+    "folder-moved": lambda host: (host.regions.rename(host.folder / "moved"),
+                                  host.regions.mkdir(exist_ok=True)),
     "folder-covered": lambda host: subprocess.run(["mount", "-t", "tmpfs", "none", host.regions], check=True),
     "notes-deleted": lambda host: (host.regions / "daemon.notes").unlink(),
     "notes-cut": lambda host: os.truncate(host.regions / "daemon.notes", 0),
@@ -77,7 +79,8 @@ LOSSES: dict[str, Callable[[Host], object]] = {
 }
 CASES = LOSSES | {f"{name}-alone": loss for name, loss in LOSSES.items()} | {
     "few-files": lambda host: restart(host, "standby", "prlimit", "--nofile=9:9"),
-    "other-user": lambda host: restart(host, "standby", "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"),
+    "other-user": lambda host: restart(host, "standby", "setpriv", "--reuid=65534", "--regid=65534",
+                                       "--clear-groups"),
     "old-daemon": lambda host: restart(host, "daemon", build=OLD),
     "poll": poll_on_a_core,
 }

@@ -111,7 +111,8 @@ class Striker:
             self.host.upsets[0] += size
 
     def other_settings(self) -> None:
-        key, values = self.random.choice([("--reference", {"raw", "tai"}), ("--steering-limit-ppm", {"1", "2"})])
+        key, values = self.random.choice([("--reference", {"raw", "tai"}),
+                                          ("--steering-limit-ppm", {"1", "2"})])
         with self.noted("settings", key=key):
             self.host.settings[key], = values - {self.host.settings[key]}
             stopped = self.random.random() < 0.7
@@ -126,8 +127,10 @@ class Striker:
             self.host.running["daemon"].send_signal(SIGCONT)
 
     def strike(self, everything: bool) -> None:
-        mild = [self.one] * 6 + [self.flutter, lambda: self.amid(self.pause), lambda: self.amid(self.save_and_crash)]
-        harsh = [lambda: self.amid(lambda: None, 2), lambda: self.amid(self.step, 2), lambda: self.amid(self.step),
+        mild = [self.one] * 6 + [self.flutter, lambda: self.amid(self.pause),
+                                 lambda: self.amid(self.save_and_crash)]
+        harsh = [lambda: self.amid(lambda: None, 2), lambda: self.amid(self.step, 2),
+                 lambda: self.amid(self.step),
                  lambda: self.amid(self.pause, 2), self.other_settings]
         action = self.random.choice(mild + harsh * everything)
         action()
@@ -175,7 +178,8 @@ def main() -> None:
     parser.add_argument("--reference", choices=["raw", "tai"], default="raw")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--everything", action="store_true", help="also both at once, steps, and other settings")
+    parser.add_argument("--everything", action="store_true",
+                        help="also both at once, steps, and other settings")
     given = parser.parse_args()
     if not (given.tools / "recorder").exists():
         compile_tools(given.build, given.tools)
