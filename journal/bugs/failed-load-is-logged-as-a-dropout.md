@@ -12,4 +12,6 @@ It raises an alarm and presumes a dropout, as it must for a guest of its own who
 
 **What is left to try.** The daemon could ignore the reports in an NVDIMM's region while QEMU is loading. It cannot learn that from the region, all of which is overwritten, and QEMU tells the watcher of no load's start.
 
+**A second reader** [found one thing left to try](../reviews/proofs-second-reading.md#the-rows-that-had-no-verdict-as-of-aa4235be): going by the host that the loaded announcement names.
+
 **Test.** `test_a_load_that_is_given_up_logs_no_fault_on_the_host_that_was_to_receive_it` is expected to fail. It makes QEMU's copy by hand, and asserts that the audit calls no time good.

@@ -16,4 +16,6 @@ For a daemon that its packaged unit has started, `unused` becomes `absent`, whic
 
 **Why it is open.** A running daemon would have to move to a new file while its responders, and the standby's, write the old one. A fault of the reference that is noted there during the move would be lost, and that could give a false bound. The present behaviour only ever understates the standby.
 
+**A second reader** [found one thing left to try](../reviews/proofs-second-reading.md#the-rows-that-had-no-verdict-as-of-aa4235be): calling the standby's state unknown.
+
 **Test.** `test_status_shows_a_standby_whose_notes_were_deleted` in `tests/daemon/test_standby.py`.

@@ -70,4 +70,6 @@ An operator can give the daemon every core that has no controller, which is its 
 **The rest is a limit.** Take a guest whose round is over 9 ms late. In one history its counter has jumped, and in the other the daemon has just died. A reader sees the same in both, and the second must stay SYNCED for 400 ms.
 So the 9 ms can hold only where a round is served every 9 ms. That is so for at most 488 guests, whose places fill a period, and for fewer where the cores run out first.
 
+**A second reader** [found one thing left to try](../reviews/proofs-second-reading.md#the-rows-that-had-no-verdict-as-of-aa4235be): a setting for the count of cores.
+
 **Tests.** `AgentMachine.AnOwnOscillatorIsCheckedEvery9MsInACrowdThatSeldomAsks` and the one after it, `Overload.AnOwnOscillatorKeepsItsRateOnAHostThatRunsItLate`, and two of `Crowd`. `AgentMachine.AnOwnOscillatorIsCheckedEvery9MsInAnyCrowd` is expected to fail.

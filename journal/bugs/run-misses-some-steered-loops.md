@@ -20,5 +20,7 @@ The library sees only a thread's calls, and must decide before the step. For eac
 We looked again for 0.8.0, and weighed two more ways without building them. Waiting longer before a step does not help, since all three loops can keep up those calls for ever. Never stepping the clock mends all three, but every steady loop then finds itself late by up to a period, which is [what the step is for](../one-clock-for-a-run.md).
 What is left is for the user to say which kind of program it is, and that is no fix. Until then, run a loop that follows another clock outside `cotime run`.
 
+**A second reader** [did not accept that](../reviews/proofs-second-reading.md#the-rows-that-had-no-verdict-as-of-aa4235be) for the first row, and has a patch with which its test's promise holds.
+
 **Tests.** `SteeredLoop.OneOnASingleShotTimerKeepsItsPhaseAsASteadyLoopStartsBesideIt` and `SteeredLoop.OneThatCorrectsOnlyByLargeJumpsKeepsTheirPhase` are expected to fail. Each limits the step.
 `SteadyLoop.FindsItselfPunctualBesideAnEventLoopThatCountsItsTimeOutFromEachWakeUp` fails with the change that was tried.

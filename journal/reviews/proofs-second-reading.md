@@ -286,3 +286,51 @@ This verdict is model-labelled too, as of 58f2b12e, by a reader who made none of
 | fed-guest-leaps-apart-from-its-host | The opposite leap for a moment after a step. It is kept, and cures a pause | A real attempt. It makes a feed that dies in that moment worse, which no test shows |
 | fed-clock-stays-set-back | A timer that restarts chronyd. It works, and is shipped switched off | A real attempt. The default keeps the bug, since cotime restarts no other package's service unasked |
 | own-oscillator-is-wrong-for-longer | Counting the agents' cores. Four pairs of runs on a loaded machine showed no gain | **Not settled.** The runs are too noisy. Repeat them on a quiet machine, once a round is cheap |
+
+## The rows that had no verdict, as of aa4235be
+
+These verdicts are a model's second reading. It wrote none of the code, and made none of the earlier attempts. Ten of the 74 known issues had no verdict, and one was not settled.
+Each now has one. Only the first verdict rests on a run, and the others on the files, the code and the marked tests.
+
+### Not accepted
+
+**run-misses-some-steered-loops.** It is proved for a loop with one corrected period, and for one that corrects by large jumps: a steady program makes the same calls for ever.
+It is not proved for a timerfd with no interval. The event loop that defeated the first attempt does not make a servo's calls. Its expiry lies a fixed time after its last reading but one, and the library already keeps that reading for Python's sleeps.
+[A patch of 24 lines](../../experiments/run_steering/single-shot.patch) judges such a timer unless it counts from either reading. With it the marked test's promise holds, and the other 72 tests on scripted time pass, both event loops among them.
+Left to do: run the live tests with it, and try event loops that read the clock three times or whose time-outs waver. It would take those for steered. The row with one corrected period also has no test.
+
+**own-oscillator-is-wrong-for-longer.** It is proved for a round that comes late, beyond 488 guests, and where the cores really run out. The limit of 39 guests for each of the daemon's cores is still a choice.
+The file's own runs show that a true count of the agents' cores takes 13 to 15 late jumps of 20 down to between 2 and 5. It rules out three ways for the daemon to learn that count, but not asking the operator, who already declares floors and steering limits.
+Left to try: a setting of the daemon's for `cores_to_spin_on`. That word is already in each announcement, so agents of 0.7.0 would gain too. It matters where the daemon is confined to one or two cores that no controller uses.
+
+**failed-load-is-logged-as-a-dropout.** Nothing was built, and the argument shows only that the daemon cannot learn when a load begins. It need not.
+The loaded region holds the other host's announcement, with its `host_id` and `boot_id`, which the daemon can read before it writes its own. The agent already [tells a move from a changed reference](../cell.md#the-doctor) by that boot id.
+Left to try: presume no dropout from a report that came with another host's announcement, until that report changes. The wrong answer is a needless alert.
+
+**lost-notes-hide-the-standby.** Nothing was built. The argument is sound against moving a running daemon to a new file, but the wrong answer is the tools'.
+They take notes that are missing for a host on which no standby has ever run, and the doctor then says `ok` of a daemon that was started by hand. Every daemon since 0.7.0 makes that file, so its absence beside a daemon's lock shows a loss.
+Left to try: say that the standby's state is unknown, and warn. That would not make the marked test pass, which asks for the standby's process id, but it would end the false statement.
+
+**young-frequency-outruns-the-first-step.** It breaks the promised 250 ns, by under 50 ns in the runs so far. Its file has neither an attempt nor a proof, and names a cure.
+Left to try: keep the frequency near its edge until the estimate has settled, or make the first step shorter than 200 ns. Both can be measured in virtual time.
+
+### Accepted as a proof
+
+**run-takes-jitter-for-steering.** A servo that never corrects by more than 1 ns, and a loop in floating point, can make the same calls for ever. So any rule harms one of them, and the other rule was built and measured.
+Which one is harmed is a choice, and 0.7.0 made the opposite one. The changelog says so among the steps of the upgrade.
+
+**move-shields-stamps-from-a-step.** After the move, the guest has the same memory and region as after a plain one. The only cure takes the bounds from the last round's stamps at every move from a reference that can be set.
+That would break the promise that a stamp keeps its bound through a disruption, to cover a step that the promises assume away. So it is a limit of those promises, and not of every design.
+
+**bridge-doubts-skipped-times.** One step and two steps of the same sum give the bridge the same input. The other rule was built, and gave a false bound.
+
+**watching-chronyd-takes-the-margin** and **unconfirmed-correction-takes-the-margin.** Until a slew ends, it gives the same samples as a correction, and a chronyd that only watches gives the same answer for both. The other rule was built, and gave a false bound. Only the minute is a choice.
+
+### Accepted as a real attempt
+
+**crowd-boots-late.** Several cures were built and kept, and every bound is true. It is no proof, and the runs that left out the locks had a meeting that has since been taken out.
+Left to try: [shorter rests for the first dozen rounds](../crowds.md#what-limits-512-guests-now), and a start that does not copy the folder's whole record.
+
+### A wrong answer that is not among the known issues
+
+**early-pause-stretches-a-boot** says that it is open, with no test and no attempt. So the known issues leave it out, since they list only what has a marked test. The audit errs towards bad there, and no reading is wrong.

@@ -346,3 +346,17 @@ The reader wrote none of them.
 | test_scheduling.py: the task that never yields starts just after the agent's look at its files (45f2c747) | Stricter. That is the worst moment, and only the set-up is tried again, never the measurement |
 | test_faults_together.py waits for the state folder before it kills the agent (d4d979b2) | As strict. A slow disk used to leave some cases with no folder by chance, and the case that deletes the folder does so every time |
 | test_capture.py captures from one responder (99390626) | Narrower, and accepted. Every assertion stands, but the order of two stamps was never promised of two responders. `Served.AResponderThatStallsAnywhereInAnExchangeGivesNoFalseSample` judges those. The capture of a late reader still uses the default daemon |
+
+### The tick gauge, the stated frequency and `one_writer`
+
+These are a model's second reading, as of aa4235be. It wrote none of them. Their earlier forms were lost with their commits, so each test was held against its name.
+For the first two files we planted 24 faults in `tick_gauge.cpp` and `vouching.cpp`, one at a time, and the tests caught 19.
+
+| test | verdict |
+|---|---|
+| `TickGauge.StatesTheKernelsRatioWithinASecondAndNothingBefore` | **Looser than its name.** It is strict that no wrong ratio is ever stated, but it first demands the right one at 1,258 ms, so a gauge that is slower than a second would pass. With a look every 250 ms, 10 of its 4,204 frequencies have no ratio at 1,000 ms. All ten are under 0.91 GHz, and all have one at 1,250 ms. So the name is true from 1 GHz, and the manual says "about a second" |
+| `TickGauge.BeginsAgainAfterATroubleOrARatioThatTheKernelCannotHave` | **Only half of its name.** The impossible ratio is tested strictly. In the trouble the clock does not move, so a gauge that is merely silent then, and keeps its first sample, passes. With a step of 1,490 ns in place of 0, the product passes and that fault is caught |
+| The three tests of `StatedFrequency` | As strict as their names. Leaving out any one condition, either side of the rounding or the guest's scale fails one. No test has a rounding as large as the ratio, or a guest whose counter is a file |
+| The planted defect `one_writer` | As strict as its name. Its words occur once in the source, and it makes a responder give up at the first busy writer, as one writer would. It is caught as "lost TAI" in the history in which only that thread is stopped. The same program with no defect passes |
+
+The fifth fault that passed drops the allowance of 1 ns for the clock's rounding from the lower limit. The scripted samples are 30 ns wide, which hides it.
