@@ -1,6 +1,6 @@
 # Waiting for a deadline
 
-The margin described here was later replaced: see [sleeping-wait.md](sleeping-wait.md).
+**Superseded in part.** The margin described here was later replaced: see [sleeping-wait.md](sleeping-wait.md).
 
 A plain sleep woke 105 to 200 µs late at the median, and a spin takes a whole core. So the wait sleeps, then spins for a margin that follows
 a high quantile of its own wake-ups: up by a quarter when overrun, down by 1/1792 otherwise.

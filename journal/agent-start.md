@@ -1,5 +1,7 @@
 # What an agent's start costs
 
+**Superseded in part** by [a lighter agent](light-agent.md), which took the static linking that is turned down here.
+
 **The problem.** An agent used about 13 ms of CPU in its first 40 ms. When 256 guests boot at once on 4 busy cores, the last could take over 3 s to be SYNCED. We guessed that the starts were why.
 
 All figures are from a 32-core cloud VM on which other work ran, with 4 cores for the trial.

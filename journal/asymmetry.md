@@ -1,5 +1,7 @@
 # Learning asymmetry
 
+**Superseded in part** by its own section [The midpoint less the estimate](#the-midpoint-less-the-estimate). The learner of the sections before that is gone.
+
 Hidden delay of 4 µs in one direction puts any midpoint estimate 2 µs off. No exchange can reveal that, but its arrival can
 be seen: the round trip rises, and against the oscillator's recent course one direction has stood still.
 

@@ -1,5 +1,7 @@
 # What a crowd's boot would gain without its locks and side work
 
+**Not kept.** None of these cures was built, and the runs had [a meeting that was taken out](meeting.md).
+
 **The problem.** A [trace](where-the-time-goes.md) showed that a start is mostly blocked on the lock of the regions' folder, and that side work takes more of the cores than the rounds do. The targets are 2 s for 1,024 own oscillators on 8 busy cores, and 3 s for 4,096 shared ones on 32.
 
 Before building any cure, we left each suspect out altogether, which bounds what a cure could gain. The switches are in `experiments/agent_start/leave-out-locks.patch`, and `boot.py` beside it boots the host.

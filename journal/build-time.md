@@ -1,5 +1,7 @@
 # A test run that fits on two cores
 
+**Superseded in part** by [tests that get one try](ci.md), which has today's schedule. No test gets a second turn. The unity build stays.
+
 ## The problem
 
 `scripts/test` must take under 15 minutes on 2 cores, from a fresh clone. 0.3.0 took 12 min 38 s. By 0.4.0 it took 33 on a busy machine: 15 to build and 18 to test.

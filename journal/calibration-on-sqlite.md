@@ -1,5 +1,7 @@
 # How the calibration store uses SQLite
 
+**Superseded in part** by [the two copies](calibration-two-copies.md), under "Not reopening". An idle store compares its files' sizes and times, and no longer reads the database each second.
+
 **Problem.** A slow disk takes 2 s a flush, up to 1,024 guests save at once, and the files may be damaged or replaced while the program runs.
 
 **Journal mode.** Flushes for 100 commits, counted with `strace` on the `sqlite3` shell (3.40.1):

@@ -1,5 +1,7 @@
 # One order for calibration records
 
+**Superseded in part** by [upgrades from 0.7.0 only](upgrades-from-0.7.0.md#two-things-that-are-still-written-for-070). A mailbox's old form is still written, but is no longer read.
+
 An acknowledged record must outrank every record that was drafted before it, whichever disk comes back empty, old or restored.
 
 ## Why versions cannot give the order

@@ -1,5 +1,7 @@
 # When a calibration is acknowledged
 
+**Superseded in part** by [one order for calibration records](calibration-order.md). A save still needs both copies, but records are ranked by date, and each disk is flushed twice.
+
 **Problem.** An acknowledged record must survive either disk coming back empty, old, damaged or cloned. A disk that was rolled back
 looks perfectly healthy, so nothing on it can reveal the loss.
 

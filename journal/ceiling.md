@@ -1,5 +1,7 @@
 # A clock page whose readers leave a record
 
+**Superseded in part** by [the members' exact order](read-cost.md#members-that-share-a-word), which made a read dearer than is measured here. The protocol stays.
+
 ## The problem
 
 Up to release 0.5.0, readers wrote nothing that another program could see. So after a jump of the counter, everybody had to guess how far the clock had got.

@@ -1,5 +1,7 @@
 # A system clock that is back within 3 s
 
+**Superseded in part** by [a faster feed](bugs/system-clock-lags-a-slew-of-the-host.md). The shipped chrony.conf now has `poll -7` and `maxsamples 16`.
+
 ## The problem
 
 With the documented refclock line and Debian's defaults, a marked 2 s pause left the guest's system clock wrong for 11 to 47 s, and the

@@ -1,5 +1,7 @@
 # Publishing the clock without going backwards or waiting
 
+**Superseded** by [the ceiling](ceiling.md). Readers no longer wait for a model, and members now leave a record. The timed store of a late update stays.
+
 ## The problem
 
 The agent may stall or die between any two instructions, readers may not wait for it, and the clock may not fall. A store that *lowers* a

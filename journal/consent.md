@@ -1,5 +1,7 @@
 # Only consent lowers a mark
 
+**Superseded in part** by its own last sections, from [On the ceiling](#on-the-ceiling). The ids and copies of the earlier ones are gone.
+
 A handle's mark first held an epoch, and the handle guessed from ids whether the clock had been set: any new epoch within a page, and across pages a change of timescale, a change of offset, or the page's `last_setting`.
 Each guess was wrong somewhere. A [slew](bugs/slew-to-a-timescale-steps-back.md) and a [lost page](bugs/lost-page-needs-no-consent.md) passed for consent, and [one consent](bugs/consent-leaves-a-handle-standing.md) did not.
 

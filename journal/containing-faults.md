@@ -1,5 +1,7 @@
 # Keeping one resource's trouble to itself
 
+**Superseded in part** by [upgrades from 0.7.0 only](upgrades-from-0.7.0.md), so regions of 0.2.0 are no longer provided for, and by [an idle agent's wake-ups](idle-agent.md).
+
 Each of these stopped a whole host's time, or made a healthy program look dead. `tests/daemon/test_resources.py` has a test for each.
 
 | Fault | Cause | Fix | Not chosen |

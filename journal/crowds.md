@@ -1,5 +1,7 @@
 # Crowds that boot, and guests that have only just entered
 
+**Superseded in part** by [a lighter agent](light-agent.md), which links its libraries statically, and by [the guests' budget](windows.md#the-guests-budget), which sets their rests.
+
 ## The problem
 
 With 128 guests on 2 cores of a busy VM, the crowd tests failed five runs of six: guests entered SYNCED during the boot and dropped out, and one boot took 4.7 s. 512 guests on 4 cores took 3.7 to 5.1 s.

@@ -1,5 +1,7 @@
 # Choosing the estimator
 
+**Superseded in part** by [a new learner of asymmetry](asymmetry.md#the-midpoint-less-the-estimate), and by [a line](shared-oscillator.md#the-estimate) for shared oscillators. Own oscillators keep the Kalman filter.
+
 The proof gives an interval some hundreds of nanoseconds wide. The goal is a true error of 100 ns at p99, of which a
 reader's bracket takes about 45, so the estimate must be placed well inside it.
 

@@ -1,5 +1,7 @@
 # The event log and the capture
 
+**Superseded in part** by [one module for events](audit.md), which rebuilt the host's side and added the record. The format of the logs and the capture stay.
+
 ## The problem
 
 After a dropout an operator needs its cause and the exchanges before it. The agent has about 2% of a core and 16 MiB,

@@ -1,5 +1,7 @@
 # The order of the exchange, and hurried messages
 
+**Superseded in part** by [bookings](sleeping-daemon.md), which replaced the daemon's windows. The order of the messages and the hurried ones stay.
+
 ## The guest's Delay_Req comes first
 
 The textbook order needs a fifth message to ask for the Sync. With Delay_Req first, one request draws all three replies, the daemon keeps no state for an exchange,

@@ -1,5 +1,7 @@
 # Using a free core: two changes that lost
 
+**Not kept.** The daemon still has [responders that call each other](calls.md).
+
 ## The problem
 
 Take 24 guests beside 1 kHz loops of 90% on four cores, and give the daemon a fifth. Three of its four responders still sit on the loops' cores, and [call each other](calls.md). Each loop is held up for over 50 µs about 300 times a second.

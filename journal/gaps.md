@@ -1,5 +1,7 @@
 # No unbroken run of rounds
 
+**Superseded in part** by [entering with no fixed wait](entering.md). An own oscillator also [no longer slows down](bugs/own-oscillator-is-wrong-for-longer.md) on a host that serves it late.
+
 ## The problem
 
 On a full host the daemon and a guest both run only now and then. In traces made beforehand, even the worst guest of 0.3.0 had 6.5 good rounds a second, but 58% of its gaps were over 58 ms.

@@ -1,5 +1,7 @@
 # A known bug fails the run
 
+**Superseded in part** by [the ceiling](ceiling.md), which ended the lead. The checkers now know two bugs by name, and either still fails a run.
+
 **The problem.** The simulator's checker knew three open bugs by name, and a run that showed one exited 0. So did the independent check. Every test that asked only for the exit code excused all of them, in any scenario and at any rate.
 A tester saw a lead of 13 ms break `slews_only` in a run that counted as held. The test of that lead was marked as a race, so it could fail neither with the bug nor without it.
 

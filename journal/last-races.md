@@ -1,5 +1,7 @@
 # Cut regions, and the last races
 
+**Superseded** by [the ceiling](ceiling.md) and [one rule for lost files](lost-files.md). The page that had these races is gone.
+
 Two seeds of the live random faults failed, and the manual still listed four races. [page-and-region.md](page-and-region.md) has the design that this builds on.
 
 ## An overshoot that was none

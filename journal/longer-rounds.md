@@ -1,5 +1,7 @@
 # Longer rounds, and an idle host that looked busy
 
+**Not kept.** These changes were [undone before the release](#undone-before-the-release). [Spot checks](spot-checks.md) describe today's rounds.
+
 ## The problem
 
 [Three live runs](reviews/goal-figures.md) had `ferrowind.toml` worse than 0.5.0 on the ring alone: recovery in 272 ms against 212, and a median guest's p99 error of 120 ns against 106.

@@ -1,5 +1,7 @@
 # How guest and daemon meet: a meeting by manners, which lost
 
+**Not kept.** The daemon still has [responders that glance](responders.md).
+
 **The product still has the four responders of 0.7.0.** We built a replacement, ran it for half an hour on main, and took it out again. [The decision](#the-decision) is at the end.
 It is [a patch](../experiments/meeting/manners.patch), whose change to `docs/internals/protocol.md` has its rules.
 

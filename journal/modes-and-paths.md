@@ -1,5 +1,7 @@
 # Polling or windows; ring, lane or both
 
+**Superseded in part** by [a daemon that sleeps](sleeping-daemon.md), which is now the default. Guests still use both paths.
+
 A polling daemon costs a core, and plants have few. So both daemons were built, and each was run with each path on
 ferrowind.toml (`scripts/bench modes`). CPU comes from programs run by hand, since the injector spins to make its delays.
 [performance.md](../docs/performance.md) has the current figures. These are six runs from before 0.2.0, at commit

@@ -1,5 +1,7 @@
 # Monitoring that cannot flatter
 
+**Superseded in part** by [one place for a dropout's cause](dropout-causes.md), and by [telling who serves](seeing-the-standby.md), since a published time no longer shows that the daemon lives.
+
 ## The problem
 
 Two reports would mislead an operator most: SYNCED for a guest whose agent is dead, and no trace of a dropout that

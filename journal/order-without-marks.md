@@ -1,5 +1,7 @@
 # Order across a jump, with readers that write nothing
 
+**Superseded** by [the ceiling](ceiling.md). Members now write a shared word, and ties are gone. Markers still carry a date.
+
 ## The problem
 
 After a counter jumps back, the page cannot tell what readers last saw. In 0.2.0 each handle kept a high-water mark in a file, and whoever was in

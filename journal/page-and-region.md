@@ -1,5 +1,7 @@
 # A page and its region belong together
 
+**Superseded** by [one rule for lost files](lost-files.md). A page still belongs to its region, but the copies, ties and stopped pages are gone.
+
 ## The problem
 
 A reader's time depends on the region that it sees: one that sees a marker stands, and one that does not runs on. Release 0.3.0 let a page change its region,

@@ -1,5 +1,7 @@
 # A policy that fits on a page
 
+**Superseded in part** by [entering with no fixed wait](entering.md), [entering in time](entering-in-time.md) and [the stated rate](stated-rate.md), which changed the rules of entry. [Spot checks](spot-checks.md) added a sixth rule.
+
 ## The problem
 
 Release 0.2.0 decided when to be SYNCED by three mechanisms, with 42 constants between them: admission, approach and the reserve. Nearly each constant answered one scenario

@@ -1,5 +1,7 @@
 # From 150 ns to under 100
 
+**Superseded in part** by [the policy](policy.md). The reserve, the run-out and admission are gone.
+
 Release 0.1.0 missed the p99 goal on ferrowind.toml by 35 to 87 ns. We had blamed the path, and meant to try a tighter prior on the frequency next. That was never
 needed. We recorded every exchange's true one-way delays and a seventh of all readings, plotted them by place in the burst, and replayed the exchanges through the
 real synchronizer. No single cause was large.

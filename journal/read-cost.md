@@ -1,5 +1,7 @@
 # The cost of a read
 
+**Superseded in part** by [the ceiling](ceiling.md), which rebuilt the read. [The last section](#members-that-share-a-word) describes today's.
+
 The goal is 1.1 times `clock_gettime` through the shared library, with a bound, a status, three markers, the host's time and two marks.
 Figures are from `bench_reads` on one thread, against a real agent, on an AMD EPYC (family 26) VM. An ordered `rdtsc` costs 19 to 21 ns there,
 and `clock_gettime` 29 to 31.

@@ -1,5 +1,7 @@
 # An agent beside a controller that never yields
 
+**Superseded in part** by [an idle agent's wake-ups](idle-agent.md#the-rescuer-and-the-watchdog-sleep). The rescuer now waits for a timerfd, except on a PREEMPT_RT kernel.
+
 ## The problem
 
 A controller at real-time priority that never sleeps owns its vCPU. The agent shares that vCPU in a small guest, and never ran. In an emulated guest with Debian 12's

@@ -1,5 +1,7 @@
 # The region on a PREEMPT_RT kernel
 
+**Superseded in part** by [a mount that needs no flush](bugs/restore-during-the-mount-hangs.md). The region is still a file on ext4, but the device is no longer bound raw.
+
 ## The problem
 
 The guests that run motion control use Debian's `-rt` kernel, and there the agent never found its region. The region is a virtio-pmem device, which the

@@ -1,6 +1,6 @@
 # Responders that take real-time turns
 
-The turns above controllers have since given way to [calls](calls.md), and the rests [grow again](windows.md#the-guests-budget), on a budget of cores.
+**Superseded in part.** The turns above controllers have since given way to [calls](calls.md), and the rests [grow again](windows.md#the-guests-budget), on a budget of cores.
 
 ## The problem
 

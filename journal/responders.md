@@ -1,5 +1,7 @@
 # Responders that glance
 
+**Superseded in part** by [lingering](lingering.md), [calls](calls.md) and [the standby](standby.md#stale-writes). Responders still glance, but they may take real-time turns, and the model of UTC has several writers.
+
 ## The problem
 
 0.3.0 was tuned on idle hosts. With 24 busy guests tied to 8 cores, 23 of them were outside SYNCED at any look, while the daemon and agents took 115 to 123% of a core.

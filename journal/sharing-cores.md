@@ -1,5 +1,7 @@
 # Getting out of each other's way
 
+**Superseded** by [bookings](sleeping-daemon.md) and [responders that glance](responders.md). The daemon opens no fixed windows, and no longer changes cores to make way for a guest.
+
 With nothing pinned, `windows` mode left SYNCED without any fault, once took 0.96 s to sync, and sometimes used more CPU than chrony. And a guest
 beside a polling daemon once stayed in HOLDOVER for 20 s. We logged the time and core of every round, exchange and window, through a fault module.
 Unless stated, figures are for 24 guests on a busy 32-vCPU VM, in runs of 2 to 6 s.

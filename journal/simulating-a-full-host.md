@@ -1,5 +1,7 @@
 # Simulating a full host
 
+**Superseded in part** by [a crowd that reboots](crowd-that-reboots.md). The simulator now makes each process with one fork, by `CLONE_PARENT`.
+
 ## The problem
 
 0.3.0 was tuned and tested on idle hosts. In a trial made beforehand, with 24 busy guests on 8 cores, 13 guests were never SYNCED in 20 s. No test could have shown that.

@@ -1,5 +1,7 @@
 # A daemon that sleeps, and guests that book
 
+**Superseded in part** by [responders that glance](responders.md). Guests still book their rounds, but no single thread spins for them or changes cores.
+
 ## The problem
 
 By default 0.2.0 polled, and took 123% of a core with 24 guests. Its `windows` mode took 36%: it opened a window 128 times a second whether or not anybody needed one.

@@ -1,5 +1,7 @@
 # UTC and TAI within a microsecond
 
+**Superseded in part** by two fixes: a translation has [no bound from 20 ms after the last look](bugs/utc-wrong-while-the-daemon-is-down.md), and [no segment spans an outage](bugs/small-step-in-an-outage-stays-wrong.md).
+
 ## The problem
 
 The first translation was one offset, measured ten times a second and carried by the agent. It had no rate, so a host whose crystal is

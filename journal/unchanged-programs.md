@@ -1,5 +1,7 @@
 # Putting unchanged programs on one schedule
 
+**Superseded in part** by [one clock for a run](one-clock-for-a-run.md), [replaced calls](replaced-calls.md) and [relative sleeps](relative-sleeps.md). No thread has an offset of its own now.
+
 ## The problem
 
 Only a program written around libcotime fired in phase with other guests. A plant's controllers begin at "now plus a period" on `CLOCK_MONOTONIC`,

@@ -1,5 +1,7 @@
 # What no reader can know about its counter
 
+**Superseded in part** by [the ceiling](ceiling.md). The first proof holds for every reader. The others assume that readers write nothing, which is no longer so of members.
+
 A reading is a function of what the reader sees: the page, the region, the counter, and that handle's own past. Readers write nothing that others see.
 That is what keeps one application from corrupting or stalling another's clock, and what lets it read from a read-only mount. The guest's other clocks run on the same counter.
 

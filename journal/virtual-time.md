@@ -1,5 +1,7 @@
 # Virtual time: each guest alone, from start to end
 
+**Superseded in part** by [one round, written once](state-machines.md). Virtual time now runs the shipped state machines, and no longer draws the daemon's plan beforehand.
+
 ## The problem
 
 400 hosts × 24 guests × 10 minutes is about 5 billion exchanges. At 100 times real time a host on one core, each may take 400 ns, including the real encoding

@@ -1,5 +1,7 @@
 # How an agent finds its regions in a VM, and how that was tested
 
+**Superseded in part** by [virtio-pmem as the carrier](pmem-carrier.md), and [a region for each launch](launches.md). ivshmem still works, but is not what `attach` chooses.
+
 ## Telling the ring from the private region
 
 The guest sees two ivshmem devices with the same PCI ids.
