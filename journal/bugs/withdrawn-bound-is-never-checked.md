@@ -9,7 +9,7 @@
 **A first fix** compared the new agent's first bound with the page's. That missed a first round with no answer, after which there was nothing to compare with.
 It also missed a first answer that was slow enough to fit the error, and a leap so long that the clock ran free, with no bound at all.
 
-**Fix.** A bound that ends with neither a marker nor a confirming exchange stays in question. `Inquest`, in src/clock/page/inquest.h, holds its model and its stretch, and hears each change of terms.
+**Fix.** A bound that ends with neither a marker nor a confirming exchange stays in question. `Inquest`, in src/clock/page/bound_checker.h, holds its model and its stretch, and hears each change of terms.
 A later bound that excludes it convicts it, as does an exchange that leaves the clock running free, or another timescale. An exchange whose bound is at most 500 ns wider acquits it.
 The same rule serves for [a lost region](lost-region-calls-right-readings-wrong.md).
 

@@ -39,18 +39,18 @@ std::optional<records::GuestReport> earlier_counts(const Link& link, const clock
   return ours ? std::optional{torn} : std::nullopt;
 }
 
-clock::Keepsake keepsake_of(const sync::Memory& memory) {
-  static_assert(sizeof memory <= sizeof(clock::Keepsake));
-  clock::Keepsake keepsake{};
-  std::memcpy(keepsake.data(), &memory, sizeof memory);
-  return keepsake;
+clock::SavedState saved_state_of(const sync::Memory& memory) {
+  static_assert(sizeof memory <= sizeof(clock::SavedState));
+  clock::SavedState saved_state{};
+  std::memcpy(saved_state.data(), &memory, sizeof memory);
+  return saved_state;
 }
 
 // The notes in the region and on the disk come later than the ceiling's. The frequency is measured again.
 sync::Memory memory_without_page(const Options& options, transport::GuestRegion& region,
                                  const clock::Publisher& writer) {
   sync::Memory left;
-  std::memcpy(static_cast<void*>(&left), writer.left_keepsake().data(), sizeof left);
+  std::memcpy(static_cast<void*>(&left), writer.inherited_state().data(), sizeof left);
   if (left.failures.all == sync::Failures{})
     left.failures = noted_failures(options, region, writer.former_boot(), writer.has_lost_its_notes());
   return {.failures = left.failures, .epochs = left.epochs};
@@ -160,7 +160,7 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   keeper_.keep(area, machine_.synchronizer().evidence());
   clock::ClockModel model = *publish.model;
   writer_.permit(consents_.apply(writer_.note().consent, before, model));
-  circumstances_.dropped = !writer_.publish(model, keepsake_of(machine_.synchronizer().memory()));
+  circumstances_.dropped = !writer_.publish(model, saved_state_of(machine_.synchronizer().memory()));
   if (writer_.note().epoch != before.epoch) machine_.synchronizer().end_consent();
 
   circumstances_.disruption = round_.disruption;

@@ -34,8 +34,8 @@ void start_on_damage(Input& input) {
   if (harmed(0)) write_into(ceiling, 0, fs::file_size(ceiling), input);
   if (harmed(1)) fs::remove(ceiling);
   if (harmed(2)) {
-    write_into(rig.sources.region, offsetof(transport::GuestRegion, bequest),
-               sizeof(transport::GuestRegion::bequest), input);
+    write_into(rig.sources.region, offsetof(transport::GuestRegion, saved_clock),
+               sizeof(transport::GuestRegion::saved_clock), input);
   }
   if (harmed(3)) fs::remove(rig.page);
   if (harmed(4)) write_into(rig.sources.state / "last-page", 0, 100, input);

@@ -40,7 +40,7 @@ struct EpochNote {
 };
 
 // What the agent must not forget with its page, in a format of its own. Zeros say nothing.
-using Keepsake = std::array<std::uint64_t, 96>;
+using SavedState = std::array<std::uint64_t, 96>;
 
 // The agent's parts of the two files.
 struct AgentArea {
@@ -54,15 +54,15 @@ static_assert(sizeof(AgentArea) == sizeof(Page::agent_area));
 struct CeilingArea {
   struct Kept {
     std::uint64_t generation = 0;
-    Keepsake keepsake{};
+    SavedState saved_state{};
   };
 
   transport::Checksummed<EpochNote> note;
   transport::Checksummed<Kept> kept;  // It is written before the note.
 
-  [[nodiscard]] Keepsake keepsake_for(const EpochNote& noted) const {
+  [[nodiscard]] SavedState saved_state_for(const EpochNote& noted) const {
     const Kept last = kept.read().value_or(Kept{});
-    return last.generation - noted.generation <= 1 ? last.keepsake : Keepsake{};
+    return last.generation - noted.generation <= 1 ? last.saved_state : SavedState{};
   }
 
   [[nodiscard]] static CeilingArea& of(CeilingFile& file) {

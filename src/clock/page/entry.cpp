@@ -50,8 +50,9 @@ HostTime aim_after(const Leg& leg, const View& view, const Verdict& verdict) {
 
 Entry heard(const Entry& before, const Terms& next, Disruption cause, bool region_lost,
             std::uint64_t served = 0) {
-  Entry entry{next, before.retractions, before.inquest};
-  const Inquest::Finding finding = entry.inquest.hear({before.terms, next, cause, region_lost, served});
+  Entry entry{next, before.retractions, before.bound_checker};
+  const BoundChecker::Finding finding =
+      entry.bound_checker.check({before.terms, next, cause, region_lost, served});
   entry.found_wrong = finding.wrong;
   if (finding.takes_back_from) entry.retractions.add(*finding.takes_back_from, before.terms.generation);
   // The old model runs on until the new one takes over, but a bound that has been withdrawn goes at once.
@@ -197,7 +198,7 @@ std::optional<Entry> continued(const Entry& before, const View& view, const Verd
   return heard(before, next, Disruption::kNone, false, view.host.timescale);
 }
 
-Succession succeeded(const Remains& lost, std::uint64_t epoch, const std::optional<View>& new_region) {
+Succession succeeded(const LostClock& lost, std::uint64_t epoch, const std::optional<View>& new_region) {
   const Terms& old = lost.entry.terms;
   Verdict verdict = judge(old, lost.ceiling, lost.view);
   // A marker may have been lost with the region, and the counter may have leapt under it.

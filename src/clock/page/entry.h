@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "clock/page/inquest.h"
+#include "clock/page/bound_checker.h"
 #include "clock/page/terms.h"
 
 namespace cotime::clock {
@@ -17,7 +17,7 @@ constexpr Nanos kLead = 4 * kQuantum;
 struct Entry {
   Terms terms;
   Retractions retractions;
-  Inquest inquest;
+  BoundChecker bound_checker;
   std::optional<Stretch> found_wrong;  // By this very entry.
 };
 
@@ -46,7 +46,7 @@ struct Entry {
                                              const ClockModel& model, Nanos lead = kLead);
 
 // What is known of a clock whose files have ended.
-struct Remains {
+struct LostClock {
   Entry entry;
   Cover ceiling;  // As it was when it ended, or else the last that was seen.
   View view;      // Of its own region, after that. A region that is gone has a signal of 0.
@@ -60,7 +60,7 @@ struct Succession {
 // The first entry of the next page on the same counter, in `epoch`. It is nowhere lower than the lost clock,
 // and keeps its bound unless a disruption has come. `new_region` is a view of the next page's, if that is
 // another.
-[[nodiscard]] Succession succeeded(const Remains& lost, std::uint64_t epoch,
+[[nodiscard]] Succession succeeded(const LostClock& lost, std::uint64_t epoch,
                                    const std::optional<View>& new_region);
 
 }  // namespace cotime::clock

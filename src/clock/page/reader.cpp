@@ -28,8 +28,8 @@ bool bodes_ill(const HandleState::Careful& read) {
   const Look& seen = read.seen;
   // On lost files the clock is held whatever the counter does.
   const bool held_for_loss = read.lost && seen.verdict.disruption == Disruption::kWentBack;
-  return read.doubts || (!held_for_loss && omen_of(seen.verdict.disruption, seen.terms.markers.signal,
-                                                   seen.view.markers.signal) >= Omen::kUnknowable);
+  return read.doubts || (!held_for_loss && effect_of(seen.verdict.disruption, seen.terms.markers.signal,
+                                                     seen.view.markers.signal) >= BoundEffect::kUnknowable);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace cotime::clock {
 void Confirmed::note(const Entry& entry) {
   const std::uint64_t lineage = entry.terms.lineage;
   if (latest.lineage != lineage && latest.first < latest.end) earlier = latest;
-  latest = {lineage, std::max(lineage, entry.retractions.end()), entry.inquest.first_in_doubt()};
+  latest = {lineage, std::max(lineage, entry.retractions.end()), entry.bound_checker.first_in_doubt()};
 }
 
 Record record_on(const Page& page, const Terms& terms) {
@@ -26,11 +26,11 @@ Record settled_on(const Page& page) {
   const std::uint64_t generation = load(page.head) & ~Page::kEnded;
   const Slot& slot = page.slot(generation);
   Record record;
-  Inquest inquest;
+  BoundChecker bound_checker;
   if (slot.read(generation, offsetof(Publication, entry.terms.lineage), record.first) &&
       slot.read(generation, offsetof(Publication, entry.retractions), record.retractions) &&
-      slot.read(generation, offsetof(Publication, entry.inquest), inquest) && page.intact())
-    record.end = inquest.first_in_doubt();
+      slot.read(generation, offsetof(Publication, entry.bound_checker), bound_checker) && page.intact())
+    record.end = bound_checker.first_in_doubt();
   return record;
 }
 

@@ -166,7 +166,7 @@ bool Writer::swap_in_time(const Terms& bend) {
   return false;
 }
 
-Remains Writer::end() {
+LostClock Writer::end() {
   static_cast<void>(look_again());  // It raises the ceiling to the present.
   lost_ = true;
   step(Step::kSwap, shared_.ceiling);

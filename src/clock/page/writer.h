@@ -48,7 +48,7 @@ class Writer {
   [[nodiscard]] bool lost() const { return lost_; }
 
   // Ends the clock for good: no reader has a bound on these files again, or gets past what this returns.
-  [[nodiscard]] Remains end();
+  [[nodiscard]] LostClock end();
 
  private:
   // False if the files are lost.

@@ -273,7 +273,7 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   return Reach{.time = *time,
                .epoch = note.epoch,
                .timescale = note.timescale,
-               .keepsake = CeilingArea::of(named).keepsake_for(note)};
+               .saved_state = CeilingArea::of(named).saved_state_for(note)};
 }
 
 std::uint64_t PageOwner::token() const {

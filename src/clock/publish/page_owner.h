@@ -35,7 +35,7 @@ struct Reach {
   HostTime time{};
   std::uint64_t epoch = 0;
   std::uint64_t timescale = 0;
-  Keepsake keepsake{};  // Only a ceiling has one.
+  SavedState saved_state{};  // Only a ceiling has one.
 };
 
 // A call that throws may be made again.

@@ -1,7 +1,7 @@
 #include "clock/publish/publisher.h"
 
 #include "clock/page/epoch.h"
-#include "clock/publish/bequest.h"
+#include "clock/publish/saved_clock.h"
 #include "common/base/random.h"
 #include "protocol/transport/deadline_store.h"
 #include "protocol/transport/unplug_guard.h"
@@ -31,7 +31,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     inherited_ = writer_->current();
     const auto note = note_in(found.files->page, found.files->ceiling_file);
     if (note && owner_.is_of_this_boot(note->boot) && note->epoch == epoch_of(writer_->entry())) adopt(*note);
-    keepsake_ = CeilingArea::of(found.files->ceiling_file).keepsake_for(note_);
+    saved_state_ = CeilingArea::of(found.files->ceiling_file).saved_state_for(note_);
   }
   if (found.files && found.has_ceiling && !writer_->lost()) {
     owner_.resume(*found.files);
@@ -55,7 +55,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
 // For an agent that finds the files lost.
 void Publisher::replace(PageOwner::Found& found) {
   MappedFiles next = owner_.draft();
-  std::optional<Remains> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
+  std::optional<LostClock> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
   EpochNote note;
   std::optional<Reach> reach = owner_.end_named(note);
   bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
@@ -80,7 +80,7 @@ void Publisher::replace(PageOwner::Found& found) {
   }
   inherited_ = {};
   adopt(note);
-  keepsake_ = left_keepsake_ = reach ? reach->keepsake : Keepsake{};
+  saved_state_ = inherited_state_ = reach ? reach->saved_state : SavedState{};
   const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
   const bool recalled = look_back(*next, reach || found.is_trace || destroyed, is_watched);
   // Only the handles are left of the clock that a consent was given for.
@@ -91,10 +91,10 @@ void Publisher::replace(PageOwner::Found& found) {
 // What may have come before the `next` files. With `traced`, the clock's folder shows that something did.
 // False if the region and the state folder deny it.
 bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
-  const std::uint64_t last = Bequest::in(next).read().value_or(Bequest{}).timescale;
+  const std::uint64_t last = SavedClock::in(next).read().value_or(SavedClock{}).timescale;
   const std::uint64_t hosts = view_of(next.notes.shared, {{0}}).host.timescale;
   is_new_container_ = !traced && hosts != 0 && hosts != last && owner_.is_in_a_new_container(next);
-  if (is_new_container_) Bequest::in(next).write({});
+  if (is_new_container_) SavedClock::in(next).write({});
   const std::optional<bool> recalled = owner_.recalls_a_time(next);
   had_time_ = traced || recalled.value_or(true);
   presumes_a_time_ = !traced && !recalled.has_value();
@@ -127,20 +127,21 @@ bool Publisher::leave_behind(bool ceiling_is_theirs) {
 // With no entry to go on from. `reach` is what the clock's folder still shows.
 void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const View view = view_of(next->notes.shared, {{0}});
-  const auto bequest = Bequest::in(*next).read();
+  const auto saved_clock = SavedClock::in(*next).read();
   // An old copy of the region fits no ceiling. With no ceiling, the host's consent is used by starting
   // afresh.
-  const bool ours = bequest && owner_.is_of_this_boot(bequest->label - next->notes.header.counter_file) &&
-                    bequest->epoch != 0;
-  const bool counts = ours && (reach ? note_.generation - bequest->generation <= 1
+  const bool ours = saved_clock &&
+                    owner_.is_of_this_boot(saved_clock->label - next->notes.header.counter_file) &&
+                    saved_clock->epoch != 0;
+  const bool counts = ours && (reach ? note_.generation - saved_clock->generation <= 1
                                      : next->host_status().consented_timescale.load() == 0);
   if (counts) {
-    const HostTime time = bequest->time_at(view, next->notes.header.tick_scale);
-    if (!reach) reach = {time, bequest->epoch, bequest->timescale};
+    const HostTime time = saved_clock->time_at(view, next->notes.header.tick_scale);
+    if (!reach) reach = {time, saved_clock->epoch, saved_clock->timescale};
     reach->time = std::max(reach->time, time);
   }
   if (!reach) next->page.consent.store(next->host_consent().load());
-  if (ours) next->page.consent_as_of = bequest->generation;
+  if (ours) next->page.consent_as_of = saved_clock->generation;
   // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
   const records::Dated& date = view.marked;
   const std::uint64_t consented = next->host_status().consented_timescale.load();
@@ -151,8 +152,8 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),
                              reach->timescale);
   if (counts) {
-    if (bequest->question && bequest->markers == view.markers)
-      first.inquest.inherit(*bequest->question, next->notes.header.tick_scale, view.counter);
+    if (saved_clock->question && saved_clock->markers == view.markers)
+      first.bound_checker.inherit(*saved_clock->question, next->notes.header.tick_scale, view.counter);
     // The lost files may be out of reach. A marker makes their readers look at the claim.
     owner_.claim(*next, false);
     const transport::UnplugGuard guard;
@@ -162,7 +163,7 @@ void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
 }
 
 // A lost region may have taken a marker along, so the counter cannot say how far observers had got.
-void Publisher::lift_to_reference(Remains& remains, const Files& next) const {
+void Publisher::lift_to_reference(LostClock& remains, const Files& next) const {
   const auto& reference = owner_.sources().reference;
   const records::Dated now = reference ? reference(next.host_status()) : records::Dated{};
   if (now.timescale == 0 || now.timescale != remains.entry.terms.next.timescale) return;
@@ -171,7 +172,7 @@ void Publisher::lift_to_reference(Remains& remains, const Files& next) const {
 }
 
 // That is a jump, but one that no reader has met. So it gets a marker.
-void Publisher::change_counter(Remains& remains, const Files& next) {
+void Publisher::change_counter(LostClock& remains, const Files& next) {
   const transport::UnplugGuard guard;
   records::Signal& signal = remains.view.markers.signal;
   if (files_->host_status().signal().present()) signal = files_->host_status().change_marker(signal);
@@ -219,7 +220,7 @@ bool Publisher::mend(const std::filesystem::path& region) {
     const bool claimed = files_->claim().page == old.claim && files_->claim().put_back != old.claim &&
                          next->notes.header.vmclock_file == old.vmclock_file;
     hand_on(files_->page, next->page);
-    Remains remains = writer_->end();
+    LostClock remains = writer_->end();
     if (owner_.installed(*files_)) leave_behind(true);
     note_.token = 0;  // It may have gone with them.
     if (next->notes.header.counter_file != old.counter_file ||
@@ -240,7 +241,7 @@ bool Publisher::mend(const std::filesystem::path& region) {
   return mended || lost;
 }
 
-void Publisher::succeed(MappedFiles next, const Remains& remains, bool region_kept) {
+void Publisher::succeed(MappedFiles next, const LostClock& remains, bool region_kept) {
   auto new_region = region_kept ? std::nullopt : std::optional{view_of(next->notes.shared, {{0}})};
   if (new_region) add_trail(next->notes.shared, remains.entry.terms, *new_region);
   const std::uint64_t epoch = drawn_epoch(epoch_of(remains.entry), random_word());
@@ -278,7 +279,7 @@ void Publisher::keep_note() {
   note_.generation = entry.terms.generation;
   note_.timescale = entry.terms.next.timescale;
   AgentArea::of(files_->page).note.write(note_);
-  CeilingArea::of(files_->ceiling_file).kept.write({note_.generation, keepsake_});
+  CeilingArea::of(files_->ceiling_file).kept.write({note_.generation, saved_state_});
   CeilingArea::of(files_->ceiling_file).note.write(note_);
   if (!entry.terms.markers.signal.present()) return;  // The device may be unplugged.
   const transport::UnplugGuard guard;
@@ -287,9 +288,10 @@ void Publisher::keep_note() {
   if (confirmed_.latest.lineage == 0) confirmed_ = files_->confirmed().read().value_or(Confirmed{});
   confirmed_.note(entry);
   files_->confirmed().write(confirmed_);
-  Bequest::in(*files_).write({owner_.label(files_->notes.header), note_.generation, scale,
-                              entry.terms.markers, writer_->ceiling(), model.target, model.slew, note_.epoch,
-                              note_.timescale, entry.inquest.bequest(entry.terms, scale)});
+  SavedClock::in(*files_).write({owner_.label(files_->notes.header), note_.generation, scale,
+                                 entry.terms.markers, writer_->ceiling(), model.target, model.slew,
+                                 note_.epoch, note_.timescale,
+                                 entry.bound_checker.question_to_save(entry.terms, scale)});
 }
 
 bool Publisher::permit(Consent consent) {
@@ -347,11 +349,11 @@ Disruption Publisher::check() {
   return has_looked_ ? std::exchange(unreported_, Disruption::kNone) : Disruption::kNone;
 }
 
-bool Publisher::publish(ClockModel model, const Keepsake& keepsake) {
+bool Publisher::publish(ClockModel model, const SavedState& saved_state) {
   const std::unique_lock staying(mending_, std::try_to_lock);
   // A model that was made before the last new files is of the old ones' epoch.
   if (!staying || !caught_up_ || stranded_) return false;
-  keepsake_ = keepsake;
+  saved_state_ = saved_state;
   // A handle that is left on an unset page must have a time as soon as any other has.
   if (note_.epoch == 0 && model.ceiling != Status::kUnsynced)
     ended_.raise_below(Cover::of(time_at(model, model.slew.anchor), 0));

@@ -32,7 +32,7 @@ class Publisher {
   [[nodiscard]] Disruption check();
   [[nodiscard]] const ClockModel& current() const { return current_; }
   [[nodiscard]] RawTime next_switch() const { return next_switch_; }
-  bool publish(ClockModel model, const Keepsake& keepsake = {});  // The ceiling keeps that.
+  bool publish(ClockModel model, const SavedState& saved_state = {});  // The ceiling keeps that.
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
   [[nodiscard]] std::uint32_t disruptions() const { return disruptions_; }
   [[nodiscard]] const platform::Counter& counter() const { return counter_; }
@@ -71,7 +71,7 @@ class Publisher {
   [[nodiscard]] bool had_earlier_page() const { return had_time_; }
   [[nodiscard]] const ClockModel& inherited() const { return inherited_; }
   // As last published, if the page was found lost and its ceiling was not. Otherwise zeros.
-  [[nodiscard]] const Keepsake& left_keepsake() const { return left_keepsake_; }
+  [[nodiscard]] const SavedState& inherited_state() const { return inherited_state_; }
   // True if there was such a clock, yet neither the region nor the state folder knows of it.
   [[nodiscard]] bool has_lost_its_notes() const { return has_lost_its_notes_; }
 
@@ -98,10 +98,10 @@ class Publisher {
   void heed_late_answer();
   bool leave_behind(bool ceiling_is_theirs);
   void start_over(MappedFiles next, std::optional<Reach> reach);
-  void lift_to_reference(Remains& remains, const Files& next) const;
-  void change_counter(Remains& remains, const Files& next);
+  void lift_to_reference(LostClock& remains, const Files& next) const;
+  void change_counter(LostClock& remains, const Files& next);
   [[nodiscard]] RawTime vouch_for_region();
-  void succeed(MappedFiles next, const Remains& remains, bool region_kept);
+  void succeed(MappedFiles next, const LostClock& remains, bool region_kept);
   void begin(MappedFiles next, const Entry& first);
   void adopt(const EpochNote& note);
   void keep_note();
@@ -116,7 +116,7 @@ class Publisher {
   bool has_lost_its_notes_ = false;
   bool is_new_container_ = false;  // On another timescale, where it owes the last one nothing.
   ClockModel inherited_;
-  Keepsake left_keepsake_{};
+  SavedState inherited_state_{};
 
   // The timing thread never waits for this, but leaves out a publication. It guards the members below it.
   std::mutex mending_;
@@ -127,7 +127,7 @@ class Publisher {
   std::optional<Writer> writer_;
   EndedCeilings ended_;
   EpochNote note_;
-  Keepsake keepsake_{};
+  SavedState saved_state_{};
   Confirmed confirmed_;
   Disruption unreported_ = Disruption::kNone;
   std::optional<Stretch> retracted_in_mending_;

@@ -90,8 +90,8 @@ struct GuestRegion {
   alignas(128) std::atomic<std::int64_t> next_round_ns;
   std::atomic<std::int64_t> unserved_since_ns;
   Checksummed<HostConsent> consent;  // With HostStatus::consented_timescale. The agent clears both.
-  alignas(128) std::array<std::byte, 384> bequest;  // A clock::Bequest, from the agent to the next.
-  Checksummed<DatingWords> dating;                  // Likewise, a Statistics::Dating.
+  alignas(128) std::array<std::byte, 384> saved_clock;  // A clock::SavedClock, from the agent to the next.
+  Checksummed<DatingWords> dating;                      // Likewise, a Statistics::Dating.
   alignas(256) Checksummed<records::AgentVersion> agent_version;
   std::array<std::byte, 128> confirmed;  // A clock::Confirmed, from the agent to its readers.
   // Of the lane's Delay_Req and its Sync.

@@ -430,7 +430,7 @@ ClockModel steer(const Writer& writer, const std::optional<Proof>& proof) {
 
 // The draft takes the lost files' place only once it is whole.
 void hand_over(Writer& writer) {
-  const Remains remains = writer.end();
+  const LostClock remains = writer.end();
   const int next = guest.named + 1;
   const std::uint64_t epoch = epoch_on(next);
   const Shared shared = shared_of(next, true);

@@ -186,7 +186,7 @@ TEST_F(Stamps, AreNotConfirmedByAnExchangeThatCameBeforeThem) {
 
 TEST_F(Stamps, AreFoundWrongByAnAlarmOnlyIfItCameAfterwards) {
   records::HostStatus& host = rig.host_status();
-  const auto convicts = [&](const std::function<void()>& alarms) {
+  const auto refutes = [&](const std::function<void()>& alarms) {
     rig.resync();
     rig.advance(8ms);
     publish(rig.counter());
@@ -199,12 +199,12 @@ TEST_F(Stamps, AreFoundWrongByAnAlarmOnlyIfItCameAfterwards) {
     EXPECT_EQ(distrusted(converted(clock, earlier)), found);
     return found;
   };
-  EXPECT_FALSE(convicts([&] { host.hold_warning(); }));
-  EXPECT_TRUE(convicts([&] { host.hold_alarm(); }));
-  EXPECT_TRUE(convicts([&] { host.raise_alarm(), host.hold_warning(); }));
-  EXPECT_TRUE(convicts([&] { host.serve(++rig.timescale, CLOCK_MONOTONIC_RAW); }));
-  EXPECT_FALSE(convicts([&] { host.serve(++rig.timescale, CLOCK_TAI); }));
-  EXPECT_TRUE(convicts([&] { host.serve(++rig.timescale, CLOCK_TAI); }));
+  EXPECT_FALSE(refutes([&] { host.hold_warning(); }));
+  EXPECT_TRUE(refutes([&] { host.hold_alarm(); }));
+  EXPECT_TRUE(refutes([&] { host.raise_alarm(), host.hold_warning(); }));
+  EXPECT_TRUE(refutes([&] { host.serve(++rig.timescale, CLOCK_MONOTONIC_RAW); }));
+  EXPECT_FALSE(refutes([&] { host.serve(++rig.timescale, CLOCK_TAI); }));
+  EXPECT_TRUE(refutes([&] { host.serve(++rig.timescale, CLOCK_TAI); }));
 }
 
 TEST_F(Stamps, ThatAnExchangeHasConfirmedOutlastPagesThatAreLostWithNoAgent) {
@@ -612,9 +612,10 @@ TEST_P(Questions, OfALostPageAreJudgedByItsOwnScale) {
     return Terms{.next = {model, Rig::kTimescale}};
   };
   const Terms next = terms_at(kYear + 1s + (kYear + 1s) / std::int64_t{kScale}, 5001s + GetParam());
-  Inquest inquest;
-  inquest.inherit(Inquest{}.bequest(terms_at(kYear, 5000s), kScale).value_or(Question{}), kScale + 1, {});
-  EXPECT_EQ(inquest.hear({{}, next}).wrong.has_value(), GetParam() != 0ns);
+  BoundChecker bound_checker;
+  bound_checker.inherit(BoundChecker{}.question_to_save(terms_at(kYear, 5000s), kScale).value_or(Question{}),
+                        kScale + 1, {});
+  EXPECT_EQ(bound_checker.check({{}, next}).wrong.has_value(), GetParam() != 0ns);
 }
 
 TEST_P(Questions, OfAnUnreadableReferenceAreLeftToTheNextExchange) {

@@ -656,7 +656,7 @@ TEST_F(Confined, ASandboxedOneBorrowsTheNewRegion) {
   EXPECT_TRUE(distrusted(seen(confined.ask())));
 }
 
-TEST(Keepsake, OutlastsARestartAndThenThePageUnlessAnEarlierReleaseHasGoneOnWithoutIt) {
+TEST(SavedState, OutlastsARestartAndThenThePageUnlessAnEarlierReleaseHasGoneOnWithoutIt) {
   for (const bool went_back : {false, true}) {
     Rig rig;
     rig.set();
@@ -674,7 +674,7 @@ TEST(Keepsake, OutlastsARestartAndThenThePageUnlessAnEarlierReleaseHasGoneOnWith
     rig.writer.reset();
     std::filesystem::remove(rig.page);
     rig.start_agent();
-    EXPECT_EQ(rig.writer->left_keepsake(), went_back ? Keepsake{} : Keepsake{7});
+    EXPECT_EQ(rig.writer->inherited_state(), went_back ? SavedState{} : SavedState{7});
   }
 }
 

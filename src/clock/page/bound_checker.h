@@ -46,16 +46,16 @@ class Retractions {
 }
 
 // What a disruption says of the bounds since the last exchange.
-enum class Omen : std::uint8_t {
+enum class BoundEffect : std::uint8_t {
   kNone,
   kHarmless,    // Readers lost their bound before anything could go wrong.
   kOpen,        // The next exchange will tell.
   kUnknowable,  // A marker or an alarm may have been lost, or nobody knows which came first. Stamps cannot
                 // wait.
-  kDamning,
+  kRefuted,
 };
 
-[[nodiscard]] Omen omen_of(Disruption cause, records::Signal before, records::Signal now);
+[[nodiscard]] BoundEffect effect_of(Disruption cause, records::Signal before, records::Signal now);
 
 // Each page measures the TSC's scale afresh. That is 0 for a counter file.
 [[nodiscard]] constexpr RawTime rescaled(RawTime counter, std::uint64_t from, std::uint64_t to) {
@@ -73,9 +73,9 @@ struct Question {
   std::uint64_t our_scale = 0;
 };
 
-class Inquest {
+class BoundChecker {
  public:
-  struct Case {
+  struct TermsChange {
     const Terms& before;
     const Terms& next;
     Disruption cause = Disruption::kNone;
@@ -89,7 +89,7 @@ class Inquest {
   };
 
   // It must hear every change, in order.
-  [[nodiscard]] Finding hear(const Case& change);
+  [[nodiscard]] Finding check(const TermsChange& change);
 
   // No later finding takes back a generation before this one.
   [[nodiscard]] std::uint64_t first_in_doubt() const {
@@ -97,20 +97,20 @@ class Inquest {
   }
 
   // What the next page should ask, if the one with these `terms` were lost.
-  [[nodiscard]] std::optional<Question> bequest(const Terms& terms, std::uint64_t scale) const;
+  [[nodiscard]] std::optional<Question> question_to_save(const Terms& terms, std::uint64_t scale) const;
   // For that next page. It takes back no stamp and gives no bound.
   void inherit(Question question, std::uint64_t scale, RawTime now);
 
  private:
   [[nodiscard]] Question unconfirmed() const;
-  [[nodiscard]] Finding decide(const Case& change);
+  [[nodiscard]] Finding decide(const TermsChange& change);
   // From a marker on, only the daemon's word on the reference can refute the bounds in question.
   [[nodiscard]] bool awaits_the_daemon() const { return open_ && !question_.last.is_bounded(); }
   void leave_to_the_daemon(const Terms& before);
-  [[nodiscard]] Finding hear_the_daemon(const Case& change);
+  [[nodiscard]] Finding decide_by_the_daemon(const TermsChange& change);
   // False if `next` excludes the bound in question. It closes the question if it confirms that.
   [[nodiscard]] bool fits(const Leg& next);
-  [[nodiscard]] Finding convict();
+  [[nodiscard]] Finding refute();
 
   // The first generation that no exchange has confirmed, and the time of the exchange that it rests on.
   std::uint64_t unconfirmed_ = 0;

@@ -10,7 +10,7 @@
 namespace cotime::clock {
 
 // It gives no bound, since the region may be an old copy.
-struct Bequest {
+struct SavedClock {
   std::uint64_t label = 0;  // Of the boot and the counter.
   std::uint64_t generation = 0;
   std::uint64_t tick_scale = 0;
@@ -22,10 +22,10 @@ struct Bequest {
   std::uint64_t timescale = 0;
   std::optional<Question> question;
 
-  [[nodiscard]] static transport::Checksummed<Bequest>& in(Files& files) {
-    static_assert(sizeof(transport::Checksummed<Bequest>) <= sizeof(transport::GuestRegion::bequest));
-    return *reinterpret_cast<transport::Checksummed<Bequest>*>(
-        &files.region[offsetof(transport::GuestRegion, bequest)]);
+  [[nodiscard]] static transport::Checksummed<SavedClock>& in(Files& files) {
+    static_assert(sizeof(transport::Checksummed<SavedClock>) <= sizeof(transport::GuestRegion::saved_clock));
+    return *reinterpret_cast<transport::Checksummed<SavedClock>*>(
+        &files.region[offsetof(transport::GuestRegion, saved_clock)]);
   }
 
   // What the lost page's readers have at `view`, which is by a page with `our_scale`.

@@ -1,4 +1,4 @@
-#include "clock/page/inquest.h"
+#include "clock/page/bound_checker.h"
 
 #include <algorithm>
 
@@ -17,16 +17,17 @@ bool fall_together(const Leg& earlier, const Leg& later) {
            earlier.model.contradictions == later.model.contradictions));
 }
 
-Omen omen_in(const Inquest::Case& change) {
-  const Omen omen = omen_of(change.cause, change.before.markers.signal, change.next.markers.signal);
-  return change.cause == Disruption::kAlarm && change.region_lost ? Omen::kUnknowable : omen;
+BoundEffect effect_in(const BoundChecker::TermsChange& change) {
+  const BoundEffect effect =
+      effect_of(change.cause, change.before.markers.signal, change.next.markers.signal);
+  return change.cause == Disruption::kAlarm && change.region_lost ? BoundEffect::kUnknowable : effect;
 }
 
-bool raises_a_question(const Inquest::Case& change) {
+bool raises_a_question(const BoundChecker::TermsChange& change) {
   const Leg& before = change.before.next;
   const Leg& next = change.next.next;
   if (!before.is_bounded()) return false;
-  if (omen_in(change) == Omen::kHarmless) return change.cause == Disruption::kMarker;
+  if (effect_in(change) == BoundEffect::kHarmless) return change.cause == Disruption::kMarker;
   return next.model.contradictions > before.model.contradictions || next.model.withdraws != 0 ||
          !next.is_bounded();
 }
@@ -45,19 +46,19 @@ RawTime by_its_scale(const Question& question, RawTime now) {
 
 }  // namespace
 
-Omen omen_of(Disruption cause, records::Signal before, records::Signal now) {
-  if (cause == Disruption::kNone) return Omen::kNone;
+BoundEffect effect_of(Disruption cause, records::Signal before, records::Signal now) {
+  if (cause == Disruption::kNone) return BoundEffect::kNone;
   // A new region counts its alarms from zero.
   if (cause == Disruption::kMarker) {
     const bool found = now.findings() != 0 && now.findings() != before.findings();
     const bool blinded = now.blind() && now.alarms() != before.alarms();
     const bool alarmed = before.present() && !shows_a_loss(now) && (found || blinded);
-    return alarmed ? Omen::kUnknowable : Omen::kHarmless;
+    return alarmed ? BoundEffect::kUnknowable : BoundEffect::kHarmless;
   }
-  if (cause != Disruption::kAlarm) return Omen::kDamning;
-  if (shows_a_loss(now)) return Omen::kUnknowable;
-  if (now.alarms() == before.alarms() || now.findings() != before.findings()) return Omen::kDamning;
-  return now.blind() ? Omen::kOpen : Omen::kHarmless;
+  if (cause != Disruption::kAlarm) return BoundEffect::kRefuted;
+  if (shows_a_loss(now)) return BoundEffect::kUnknowable;
+  if (now.alarms() == before.alarms() || now.findings() != before.findings()) return BoundEffect::kRefuted;
+  return now.blind() ? BoundEffect::kOpen : BoundEffect::kHarmless;
 }
 
 void Retractions::add(std::uint64_t first, std::uint64_t last) {
@@ -73,7 +74,7 @@ bool Retractions::include(std::uint64_t generation) const {
   return std::ranges::any_of(runs_, [&](Run run) { return run.first <= generation && generation < run.end; });
 }
 
-Inquest::Finding Inquest::hear(const Case& change) {
+BoundChecker::Finding BoundChecker::check(const TermsChange& change) {
   const Leg& before = change.before.next;
   const Leg& next = change.next.next;
   const bool raises = raises_a_question(change);
@@ -100,9 +101,11 @@ Inquest::Finding Inquest::hear(const Case& change) {
   return finding;
 }
 
-Question Inquest::unconfirmed() const { return {{}, unconfirmed_, {unconfirmed_from_, unconfirmed_from_}}; }
+Question BoundChecker::unconfirmed() const {
+  return {{}, unconfirmed_, {unconfirmed_from_, unconfirmed_from_}};
+}
 
-std::optional<Question> Inquest::bequest(const Terms& terms, std::uint64_t scale) const {
+std::optional<Question> BoundChecker::question_to_save(const Terms& terms, std::uint64_t scale) const {
   if (awaits_the_daemon() || (!open_ && !terms.next.is_bounded())) return std::nullopt;
   Question question = open_ ? question_ : Question{terms.next, unconfirmed_, {unconfirmed_from_}};
   if (question.inherited) return question;
@@ -111,7 +114,7 @@ std::optional<Question> Inquest::bequest(const Terms& terms, std::uint64_t scale
   return question;
 }
 
-void Inquest::inherit(Question question, std::uint64_t scale, RawTime now) {
+void BoundChecker::inherit(Question question, std::uint64_t scale, RawTime now) {
   question.inherited = open_ = true;
   question.our_scale = scale;
   const HostTime reached = held_time(question.last.model, by_its_scale(question, now));
@@ -119,57 +122,57 @@ void Inquest::inherit(Question question, std::uint64_t scale, RawTime now) {
   question_ = question;
 }
 
-Inquest::Finding Inquest::decide(const Case& change) {
-  if (awaits_the_daemon()) return hear_the_daemon(change);
+BoundChecker::Finding BoundChecker::decide(const TermsChange& change) {
+  if (awaits_the_daemon()) return decide_by_the_daemon(change);
   const Leg& before = change.before.next;
   const Leg& next = change.next.next;
   if (Stretch& stretch = question_.stretch; before.is_bounded() && !question_.inherited)
     stretch.until = std::max(stretch.from, held_time(before.model, change.next.published_at));
-  if (next.model.contradictions > before.model.contradictions) return convict();
+  if (next.model.contradictions > before.model.contradictions) return refute();
   // A failed read left the bounds to the next exchange, which cannot judge them after a marker.
   const bool unjudged =
       change.cause == Disruption::kMarker && !before.is_bounded() && change.before.markers.signal.blind();
-  const Omen omen = unjudged ? Omen::kUnknowable : omen_in(change);
-  if (omen == Omen::kHarmless && change.cause == Disruption::kMarker) {
+  const BoundEffect effect = unjudged ? BoundEffect::kUnknowable : effect_in(change);
+  if (effect == BoundEffect::kHarmless && change.cause == Disruption::kMarker) {
     leave_to_the_daemon(change.before);
-  } else if (omen == Omen::kHarmless || change.cause == Disruption::kMarker) {
+  } else if (effect == BoundEffect::kHarmless || change.cause == Disruption::kMarker) {
     open_ = false;
   }
-  if (omen == Omen::kHarmless || omen == Omen::kOpen) return {};
-  if (omen == Omen::kDamning && before.is_bounded()) return convict();
-  if (omen != Omen::kNone) return {question_.since, std::nullopt};
+  if (effect == BoundEffect::kHarmless || effect == BoundEffect::kOpen) return {};
+  if (effect == BoundEffect::kRefuted && before.is_bounded()) return refute();
+  if (effect != BoundEffect::kNone) return {question_.since, std::nullopt};
 
   // Another timescale says nothing of that bound, unless the reference may have stepped.
   if (question_.last.steady == 1 && change.served != 0 && change.served != question_.last.timescale)
-    return {convict().takes_back_from, std::nullopt};
+    return {refute().takes_back_from, std::nullopt};
   // An exchange leaves the clock running free only if it is far ahead, or on a timescale that has ended.
-  if (next.model.free_running && has_exchange_since(before.model, next.model)) return convict();
-  return fits(next) ? Finding{} : convict();
+  if (next.model.free_running && has_exchange_since(before.model, next.model)) return refute();
+  return fits(next) ? Finding{} : refute();
 }
 
 // A guest that has moved is answered by a daemon that knows nothing of the old reference. That must do,
 // unless the old one can be set and its daemon had already left a round unconfirmed. Timescale 0 stands for
 // any.
-void Inquest::leave_to_the_daemon(const Terms& before) {
+void BoundChecker::leave_to_the_daemon(const Terms& before) {
   Leg& last = question_.last;
   last.model = unbounded(last.model);
   if (last.steady == 1 || before.generation <= question_.since + 1) last.timescale = 0;
 }
 
 // Nobody knows whether an alarm's cause came before the marker, so no stretch is called wrong.
-Inquest::Finding Inquest::hear_the_daemon(const Case& change) {
+BoundChecker::Finding BoundChecker::decide_by_the_daemon(const TermsChange& change) {
   const Leg& last = question_.last;
   const Leg& next = change.next.next;
   const bool answered = next.is_bounded() || has_exchange_since(change.before.next.model, next.model);
   const bool moved = answered && last.timescale != 0 && change.served != last.timescale;
   // A lost region may have taken an alarm along, but hardly one about a reference that cannot be set.
   const bool lost = change.region_lost || shows_a_loss(change.before.markers.signal);
-  const bool alarmed = omen_in(change) > Omen::kHarmless && !(lost && last.steady == 1);
+  const bool alarmed = effect_in(change) > BoundEffect::kHarmless && !(lost && last.steady == 1);
   open_ = !answered && !alarmed;
   return moved || alarmed ? Finding{question_.since, std::nullopt} : Finding{};
 }
 
-bool Inquest::fits(const Leg& next) {
+bool BoundChecker::fits(const Leg& next) {
   const ClockModel& old = question_.last.model;
   const ClockModel proved = next.proved();
   if (proved.bound.initial == kUnbounded) return true;
@@ -185,7 +188,7 @@ bool Inquest::fits(const Leg& next) {
   return true;
 }
 
-Inquest::Finding Inquest::convict() {
+BoundChecker::Finding BoundChecker::refute() {
   open_ = false;
   return {question_.inherited ? std::nullopt : std::optional{question_.since}, question_.stretch};
 }
