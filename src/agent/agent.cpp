@@ -179,15 +179,15 @@ class Agent {
       monitor::log_shortfalls();
       rescuer.listen_for(control_.owners_calls());
       if (!await_next_look(stop, pulse)) break;
-      context_.courtesy->await_slack();
+      context_.pacer->await_slack();
       mend_files();
       if (page_trouble_.stands() && platform::has_lost_runtime_folder(options_.clock.parent_path()))
         return spdlog::warn("only systemd can make the clock's folder again; exiting, to be restarted");
-      context_.courtesy->await_slack();
+      context_.pacer->await_slack();
       watch_counter();
       hand_out_rounds();
       for (const auto& service : services_) {
-        context_.courtesy->await_slack();
+        context_.pacer->await_slack();
         service->tick();
       }
       const records::GuestReport report = loop_.report();
@@ -210,7 +210,7 @@ class Agent {
       pulse.beat(rest);
       if (stop.wait(rest, loop_.doorbell().descriptor())) return false;
       if (const bool rung = loop_.doorbell().silence(); rung || rest == left) {
-        context_.courtesy->begin_spell(writer_.cycles_now(), writer_.counter_now(), rung);
+        context_.pacer->begin_spell(writer_.cycles_now(), writer_.counter_now(), rung);
         return true;
       }
       for (const auto& service : services_) {

@@ -86,8 +86,8 @@ class CalibrationKeeper final : public Service {
 
  private:
   void keep_own_copy(store::Disk& disk) {
-    const auto visit = [&disk, courtesy = context_.courtesy](const std::function<void()>& work) {
-      return disk.visit([&] { courtesy->do_disk_work(work); });
+    const auto visit = [&disk, pacer = context_.pacer](const std::function<void()>& work) {
+      return disk.visit([&] { pacer->do_disk_work(work); });
     };
     const auto first_check = Steady::now() + kQuietCheck;
     for (store::LocalStore local{context_.options.state};;) {

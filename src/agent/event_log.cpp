@@ -18,14 +18,15 @@ constexpr Nanos kFresh = std::chrono::milliseconds{50};
 
 constexpr std::array<std::string_view, 3> kCausesInABoot{"agent_started", "clock_set", "bound_proved"};
 
-events::Writer::Disk disk_of(const std::filesystem::path& state, const std::shared_ptr<Courtesy>& courtesy) {
+events::Writer::Disk disk_of(const std::filesystem::path& state,
+                             const std::shared_ptr<HousekeepingPacer>& pacer) {
   constexpr std::size_t kMostBytes = std::size_t{2} << 20;
   constexpr Nanos kPace = std::chrono::seconds{5};  // A write costs as much as several rounds.
   return {.append = [state](const auto& /*guest*/,
                             const auto& lines) { events::append_events(state, lines, kMostBytes); },
           .record_file = [state](const auto& guest) { return events::record_file(state, guest); },
           .pace = kPace,
-          .run = [courtesy](const auto& work) { courtesy->do_disk_work(work); }};
+          .run = [pacer](const auto& work) { pacer->do_disk_work(work); }};
 }
 
 class EventLog final : public Service {
@@ -34,7 +35,7 @@ class EventLog final : public Service {
       : context_(context),
         name_(context.options.name),
         changes_(context.inherited),
-        writer_(disk_of(context.options.state, context.courtesy)) {}
+        writer_(disk_of(context.options.state, context.pacer)) {}
   ~EventLog() override { look(); }
 
   void on_round(const RoundRecord& round) override {

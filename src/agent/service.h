@@ -8,7 +8,7 @@
 #include <memory>
 #include <optional>
 
-#include "agent/courtesy.h"
+#include "agent/housekeeping_pacer.h"
 #include "agent/options.h"
 #include "clock/publish/publisher.h"
 #include "common/base/calibration.h"
@@ -65,7 +65,7 @@ struct ServiceContext {
   std::function<void(const sync::FailureRecord&)> recall = [](const sync::FailureRecord&) {};
   // Reads the guest's counter. This one is only for the services' own thread.
   std::function<RawTime()> counter;
-  std::shared_ptr<Courtesy> courtesy = std::make_shared<Courtesy>();
+  std::shared_ptr<HousekeepingPacer> pacer = std::make_shared<HousekeepingPacer>();
 };
 
 // A wake-up costs as much as a round, so an idle agent has few. A lost file is still found within a second.

@@ -149,7 +149,7 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   const bool found = disrupted();
   // The round's samples may be from beyond a marker too, and there is no page to publish on.
   if (!writer_.has_looked()) return machine_.on(rounds::Published{published_time(), writer_.counter().now()});
-  faults_.looked(platform::Look::kBeforeSteering);
+  faults_.took_snapshot(platform::SnapshotPoint::kBeforeSteering);
   return machine_.on(rounds::Checked{found, writer_.current(), writer_.next_switch()});
 }
 

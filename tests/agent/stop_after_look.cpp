@@ -15,8 +15,8 @@ class StopAfterLook final : public FaultPoints {
  public:
   explicit StopAfterLook(std::string trigger) : trigger_(std::move(trigger)) {}
 
-  void looked(Look look) override {
-    if (look == Look::kBeforeSteering && ::unlink(trigger_.c_str()) == 0)
+  void took_snapshot(SnapshotPoint point) override {
+    if (point == SnapshotPoint::kBeforeSteering && ::unlink(trigger_.c_str()) == 0)
       static_cast<void>(std::raise(SIGSTOP));
   }
 

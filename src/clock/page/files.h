@@ -8,8 +8,8 @@
 #include <span>
 
 #include "clock/page/handle.h"
-#include "clock/page/look.h"
 #include "clock/page/record.h"
+#include "clock/page/snapshot.h"
 #include "common/platform/file_facts.h"
 #include "common/platform/mapping.h"
 #include "protocol/records/claim.h"

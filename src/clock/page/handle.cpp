@@ -35,7 +35,7 @@ Past past_of(Mark mark, bool member, const Terms& terms) {
   return terms.change == Change::kSame || before_bend ? Past::kInOrder : Past::kOldModel;
 }
 
-// What a look comes to for one handle.
+// What a snapshot comes to for one handle.
 struct Outcome {
   Reading reading;
   Mark mark;
@@ -45,7 +45,7 @@ struct Outcome {
 };
 
 // `last` is the thread's last time. With `halts`, the handle stands.
-Outcome outcome_of(const Look& seen, Mark mark, HostTime last, bool member, bool halts) {
+Outcome outcome_of(const ClockSnapshot& seen, Mark mark, HostTime last, bool member, bool halts) {
   const Terms& terms = seen.terms;
   const Verdict& verdict = seen.verdict;
   const bool current = mark.generation == terms.generation;
@@ -142,7 +142,7 @@ bool HandleState::leave_trail(Cover wanted, Markers seen, const records::HostSta
   return seen == Markers{{peek(status->signal_word)}, peek(vmclock.disruption_marker)};
 }
 
-bool HandleState::leave_trail(const Shared& shared, const Look& seen, const Reading& reading) {
+bool HandleState::leave_trail(const Shared& shared, const ClockSnapshot& seen, const Reading& reading) {
   if (reading.error == kUnbounded) return true;
   return leave_trail(Cover::of(reading.time, seen.terms.generation), seen.view.markers, shared.status,
                      *shared.vmclock);
@@ -160,8 +160,8 @@ bool HandleState::note_shared(Last& last, HostTime time) {
   return load(last.owner) != nullptr && seen <= time && swap_if(last.others, seen, time);
 }
 
-// `seen` is from before the look. False if another thread has counted since. The time may step as a handle
-// leaves a private epoch, so that counts too.
+// `seen` is from before the snapshot. False if another thread has counted since. The time may step as a
+// handle leaves a private epoch, so that counts too.
 bool HandleState::count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                         std::uint32_t& reported) {
   constexpr std::uint32_t kFlags = Count::kAlone | Count::kAhead;
@@ -182,14 +182,14 @@ bool HandleState::is_in_doubt(const Terms& terms, bool from_now) {
 }
 
 // That thread sees that a marker counts, even if the agent has yet to count the last. `met` is from before
-// the look.
-bool HandleState::is_first_to_meet(const Look& seen, Count counted, std::uint64_t met) {
+// the snapshot.
+bool HandleState::is_first_to_meet(const ClockSnapshot& seen, Count counted, std::uint64_t met) {
   const std::uint64_t markers = ~(seen.view.markers.signal.marker() + seen.view.markers.vmclock);
   const bool counts = seen.verdict.disruption == Disruption::kMarker || (counted.extra & Count::kAhead) != 0;
   return markers != met && swap_if(met_, met, markers) && counts;
 }
 
-// Whatever raised the mark, the count or the thread's last time did so before the look, so by an earlier
+// Whatever raised the mark, the count or the thread's last time did so before the snapshot, so by an earlier
 // counter.
 void HandleState::read_carefully(const Shared& shared, Careful& result, bool doubts) {
   std::atomic<HostTime>& last = this_threads_last();
@@ -201,7 +201,7 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     const Count counted = load(count_);
     const Mark before = mark();
     const std::uint64_t given = load(latest);
-    look(shared, result.seen);
+    take_snapshot(shared, result.seen);
     result.generation = terms.generation;
     if (result.seen.ended || before.cover.ended() || terms.generation < before.generation) store(lost_, true);
     result.lost = load(lost_);
@@ -246,7 +246,7 @@ Issued HandleState::at_mark() const {
   return {{ns(cover.top()), COTIME_UNBOUNDED, COTIME_HOLDOVER, reported, private_epoch(kLostSpell)}, 0};
 }
 
-void HandleState::begin(const Look& first) {
+void HandleState::begin(const ClockSnapshot& first) {
   if (!first.terms.is_set()) return;
   cover_ = Cover::of(first.ceiling.foot(), first.terms.generation).word;
   generation_ = first.terms.generation;
@@ -273,7 +273,7 @@ void HandleState::take_over(HandleState& earlier, const Terms& first) {
   generation_ = generation;
 }
 
-void HandleState::release_if_far_ahead(const Look& first) {
+void HandleState::release_if_far_ahead(const ClockSnapshot& first) {
   if (mark().cover.foot() > first.verdict.reading.time + kMostAhead) begin(first);
 }
 

@@ -8,7 +8,7 @@
 #include <atomic>
 #include <cstdint>
 
-#include "clock/page/look.h"
+#include "clock/page/snapshot.h"
 
 namespace cotime::clock {
 
@@ -30,7 +30,7 @@ class HandleState {
  public:
   // What a careful read saw, and made of it.
   struct Careful : Issued {
-    Look seen;
+    ClockSnapshot seen;
     bool stands;          // The counter does not move this handle's clock.
     bool lost;            // Its files are.
     bool doubts = false;  // No marker may be able to reach it.
@@ -51,7 +51,7 @@ class HandleState {
   [[nodiscard]] Issued at_mark() const;
 
   // At the opening. The clock has shown at least its ceiling, which the handle still has if its files go.
-  void begin(const Look& first);
+  void begin(const ClockSnapshot& first);
 
   // For an observer, before any read.
   void leave_trail_in(Trail* trail) { trail_ = trail; }
@@ -60,7 +60,7 @@ class HandleState {
   void take_over(HandleState& earlier, const Terms& first);
 
   // By a consent, before any other thread has this state.
-  void release_if_far_ahead(const Look& first);
+  void release_if_far_ahead(const ClockSnapshot& first);
 
   [[nodiscard]] bool has_had_a_time() const { return mark().cover.present(); }
   [[nodiscard]] bool has_read_after(std::uint64_t generation) const { return mark().generation > generation; }
@@ -117,12 +117,12 @@ class HandleState {
                            Mark wanted);
   [[nodiscard]] bool leave_trail(Cover wanted, Markers seen, const records::HostStatus* status,
                                  const records::VmclockPage& vmclock);
-  [[nodiscard]] bool leave_trail(const Shared& shared, const Look& seen, const Reading& reading);
+  [[nodiscard]] bool leave_trail(const Shared& shared, const ClockSnapshot& seen, const Reading& reading);
   [[nodiscard]] static bool note_shared(Last& last, HostTime time);
   [[nodiscard]] bool count(Count seen, std::uint32_t agents, std::uint32_t least, bool disrupted, bool alone,
                            std::uint32_t& reported);
   [[nodiscard]] bool is_in_doubt(const Terms& terms, bool from_now);
-  [[nodiscard]] bool is_first_to_meet(const Look& seen, Count counted, std::uint64_t met);
+  [[nodiscard]] bool is_first_to_meet(const ClockSnapshot& seen, Count counted, std::uint64_t met);
   [[nodiscard]] std::uint64_t private_epoch(std::uint64_t spell) const;
 
   static constexpr unsigned kThreadBits = 8;

@@ -10,7 +10,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "clock/page/cycle_board.h"
+#include "clock/page/cycle_table.h"
 #include "clock/page/entry.h"
 #include "clock/page/shortcut.h"
 #include "clock/page/trail.h"
@@ -44,7 +44,7 @@ struct alignas(4096) CeilingFile {
   // the agent that the margin ended before a marker that has no date.
   std::atomic<std::uint64_t> lapsed;
   alignas(128) Latest latest;  // Apart, so that observers do not pay for its writes.
-  alignas(256) CycleBoard cycles;
+  alignas(256) CycleTable cycles;
   alignas(1024) BootId boot;                             // As in its page's header.
   alignas(2048) std::array<std::byte, 2048> agent_area;  // Members can write it.
 };

@@ -15,7 +15,7 @@ class PageModel {
  public:
   // As cotime_now().
   [[nodiscard]] Reading read(const View& view) {
-    const Verdict verdict = look(view);
+    const Verdict verdict = evaluate(view);
     doubted_ = entry_.terms.is_set() && verdict.disruption != Disruption::kNone;
     Reading reading = verdict.reading;
     const std::uint64_t epoch = entry_.terms.leg_at(view.counter).model.epoch;
@@ -34,7 +34,7 @@ class PageModel {
 
   // The rest are as Writer's.
   [[nodiscard]] Disruption check(const View& view) {
-    const Verdict verdict = look(view);
+    const Verdict verdict = evaluate(view);
     if (verdict.disruption != Disruption::kNone) {
       commit(disrupted(entry_, view, verdict));
     } else {
@@ -51,7 +51,7 @@ class PageModel {
 
   // `view` is of the moment of the offer, which may be later than the model's start.
   void publish(const ClockModel& model, const View& view) {
-    const Verdict verdict = look(view);
+    const Verdict verdict = evaluate(view);
     if (verdict.disruption != Disruption::kNone) return;
     if (const auto next = continued(entry_, view, verdict, model)) commit(*next);
   }
@@ -59,7 +59,7 @@ class PageModel {
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
 
  private:
-  Verdict look(const View& view) {
+  Verdict evaluate(const View& view) {
     const Verdict verdict = judge(entry_.terms, ceiling_, view);
     if (entry_.terms.is_set()) ceiling_ = cover_for(entry_.terms, verdict);
     return verdict;

@@ -25,7 +25,7 @@ bool was_settled_before(const Files& files, const Confirmed& in_region, std::uin
 
 // The agent will take the young stamps back when it sees the same, but it may be down.
 bool bodes_ill(const HandleState::Careful& read) {
-  const Look& seen = read.seen;
+  const ClockSnapshot& seen = read.seen;
   // On lost files the clock is held whatever the counter does.
   const bool held_for_loss = read.lost && seen.verdict.disruption == Disruption::kWentBack;
   return read.doubts || (!held_for_loss && effect_of(seen.verdict.disruption, seen.terms.markers.signal,

@@ -52,7 +52,7 @@ class Reader {
   template <class Counter>
   [[nodiscard, gnu::always_inline]] bool read_quickly(const Files& files, const Counter& source,
                                                       Issued& given) {
-    const auto may_go_on = [this](RawTime now) { return !tracker_.look_is_due(now); };
+    const auto may_go_on = [this](RawTime now) { return !tracker_.poll_is_due(now); };
     return files.handle.read_quickly(files.page, const_cast<Ceiling&>(files.ceiling_file.word),
                                      const_cast<Latest&>(files.ceiling_file.latest), files.own_host_status(),
                                      files.vmclock, files.notes.lost, files.notes.shared.member, source,

@@ -60,10 +60,10 @@ void attach_trails(Files& files, const Files* earlier) {
 }
 
 // It writes nothing.
-void look_as_observer(const Files& files, Look& seen) {
+void take_observers_snapshot(const Files& files, ClockSnapshot& seen) {
   Shared shared = files.notes.shared;
   shared.member = false;
-  look(shared, seen);
+  take_snapshot(shared, seen);
 }
 
 // The kernel knows that with no path to the file. False if /proc is hidden.
@@ -85,7 +85,7 @@ void tell_agent(const Files& files, const std::atomic<std::uint64_t>& word) {
     static_cast<void>(swap_unless_lost(const_cast<std::atomic<std::uint64_t>&>(word), 0, 1));
 }
 
-void note_any_lapse(const Files& files, const Look& seen) {
+void note_any_lapse(const Files& files, const ClockSnapshot& seen) {
   const bool has_lapsed =
       seen.verdict.disruption == Disruption::kNone && seen.verdict.reading.status == Status::kHoldover;
   if (!has_lapsed || !files.notes.shared.member) return;
@@ -140,8 +140,8 @@ int Tracker::open_first(const Names& names, Nanos patience) {
   }
   if (failure == 0 || failure == EBUSY || failure == ENODEV) {
     attach_trails(*first, nullptr);
-    Look seen;
-    look_as_observer(*first, seen);
+    ClockSnapshot seen;
+    take_observers_snapshot(*first, seen);
     first->handle.begin(seen);
     const Terms& terms = seen.terms;
     // A handle without the region would miss its markers, unless that is an absent device, which has none.
@@ -190,8 +190,8 @@ Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& r
   if (from.notes.shared.status == nullptr) return has_just_failed(from) ? Advice::kKeep : following(true);
   const Terms& terms = read.seen.terms;
   const View& view = read.seen.view;
-  const bool due = look_is_due(view.counter);
-  if (due) looked_.store(view.counter);
+  const bool due = poll_is_due(view.counter);
+  if (due) polled_.store(view.counter);
   // A marker may come with a jump of the counter, which hides the silence.
   const bool silent = std::chrono::abs(view.counter - terms.published_at) >= kSilence;
   if (!silent && view.markers == terms.markers) return Advice::kKeep;
@@ -214,7 +214,7 @@ Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& r
     tell_agent(from, from.ceiling_file.doubted);
     return follow(from, false) ? Advice::kFollowed : Advice::kDoubt;
   }
-  // The look may take milliseconds, and a wait must not be on time by a reading from before it.
+  // The poll may take milliseconds, and a wait must not be on time by a reading from before it.
   named_at_.store(from.notes.shared.counter.now());
   return read.reading.status == COTIME_SYNCED ? Advice::kRenew : Advice::kKeep;
 }
@@ -291,8 +291,8 @@ bool Tracker::follow(const Files& from, bool lost) noexcept {
 }
 
 [[gnu::noinline]] bool Tracker::adopt(const Files& from, MappedFiles& next) noexcept {
-  Look first;
-  look_as_observer(*next, first);
+  ClockSnapshot first;
+  take_observers_snapshot(*next, first);
   // A handle that has had a time does not go back to having none.
   if (first.ended || (!first.terms.is_set() && from.handle.has_had_a_time())) return false;
   attach_trails(*next, &from);

@@ -11,7 +11,7 @@
 
 namespace cotime::clock {
 
-// The most between two looks for a new page. It is well under the time that a new agent takes to be SYNCED.
+// The most between two polls for a new page. It is well under the time that a new agent takes to be SYNCED.
 constexpr Nanos kRetry = std::chrono::milliseconds{20};
 // With an agent that does not answer.
 constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
@@ -31,9 +31,9 @@ class Tracker {
   // Pairs with adopt(). Earlier files stay readable for as long as the handle is open.
   [[nodiscard]] const Files& files() const { return *files_.load(std::memory_order_acquire); }
 
-  // A silent agent may have come back on another page, so a read then takes a closer look now and then.
-  [[nodiscard]] bool look_is_due(RawTime now) const {
-    return has_passed(kRetry, looked_.load(std::memory_order_relaxed), now);
+  // A silent agent may have come back on another page, so a read then polls the path now and then.
+  [[nodiscard]] bool poll_is_due(RawTime now) const {
+    return has_passed(kRetry, polled_.load(std::memory_order_relaxed), now);
   }
 
   // What is to become of a reading. All but the first mean another read.
@@ -70,7 +70,7 @@ class Tracker {
   [[nodiscard]] bool adopt(const Files& from, MappedFiles& next) noexcept;
 
   std::atomic<const Files*> files_{nullptr};
-  std::atomic<RawTime> looked_{};
+  std::atomic<RawTime> polled_{};
   std::atomic<RawTime> named_at_{};
   std::atomic<RawTime> rang_at_{};
   std::atomic<RawTime> failed_at_{};

@@ -59,13 +59,13 @@ void Writer::begin(Page& page, Ceiling& ceiling, const Entry& first) {
 
 Writer::Writer(const Shared& shared, platform::FaultPoints& faults) : shared_(shared), faults_(&faults) {
   shared_.counts_marks = true;
-  look(shared_, seen_);
+  take_snapshot(shared_, seen_);
   const std::uint64_t generation = seen_.terms.generation;
   if (!shared_.page->slot(generation).read(generation, offsetof(Publication, entry), entry_)) entry_ = {};
   current_ = entry_.terms.next.model;
   // The clock has shown at least this much, should the ceiling be gone.
   ceiling_ = Cover::of(held_time(entry_.terms.last.model, entry_.terms.published_at), generation);
-  if (!look_again()) return;
+  if (!renew_snapshot()) return;
   // The last agent may have died just before this.
   std::uint64_t head = generation - 1;
   if (swap_if(shared_.page->head, head, generation)) retracted_ = entry_.found_wrong;
@@ -77,8 +77,8 @@ Writer::Writer(const Shared& shared, platform::FaultPoints& faults) : shared_(sh
   }
 }
 
-bool Writer::look_again() {
-  look(shared_, seen_);
+bool Writer::renew_snapshot() {
+  take_snapshot(shared_, seen_);
   lost_ = lost_ || seen_.ended || seen_.terms.generation != entry_.terms.generation;
   if (!lost_) ceiling_ = seen_.ceiling;
   return !lost_;
@@ -86,14 +86,14 @@ bool Writer::look_again() {
 
 Disruption Writer::check() {
   // Readers spoil a restart only by raising the ceiling, which stands as a rule.
-  for (int attempt = 0; look_again(); ++attempt) {
+  for (int attempt = 0; renew_snapshot(); ++attempt) {
     checked_at_ = seen_.view.counter;
     const Disruption found = seen_.verdict.disruption;
     if (found == Disruption::kNone) {
       current_ = model_in_force(entry_.terms, seen_.view, seen_.verdict);
       return found;
     }
-    faults_->looked(platform::Look::kBeforeFlip);
+    faults_->took_snapshot(platform::SnapshotPoint::kBeforeFlip);
     const Entry offer = disrupted(entry_, seen_.view, seen_.verdict);
     shared_.page->slot(offer.terms.generation).write(offer);
     if (commit(offer)) return found;
@@ -112,9 +112,9 @@ RawTime Writer::next_switch() const {
 bool Writer::publish(const ClockModel& model, RawTime deadline) {
   faults_->at(Point::kPublishBegin);
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    if (!look_again() || seen_.verdict.disruption != Disruption::kNone || seen_.view.counter >= deadline)
+    if (!renew_snapshot() || seen_.verdict.disruption != Disruption::kNone || seen_.view.counter >= deadline)
       return false;
-    faults_->looked(platform::Look::kBeforeFlip);
+    faults_->took_snapshot(platform::SnapshotPoint::kBeforeFlip);
     const auto offer = continued(entry_, seen_.view, seen_.verdict, model, kLead * (1 << attempt));
     if (!offer) return false;
     shared_.page->slot(offer->terms.generation).write(*offer);
@@ -152,7 +152,8 @@ bool Writer::commit(const Entry& offer) {
 // A member that has got to the bend's start makes it void, through the ceiling. An observer cannot, so the
 // swap is also dropped if this thread is held up on the way to it.
 bool Writer::swap_in_time(const Terms& bend) {
-  const Nanos allowed = (bend.from - bend.published_at) / 3;  // For the way to the last look, and after it.
+  const Nanos allowed =
+      (bend.from - bend.published_at) / 3;  // For the way to the last snapshot, and after it.
   const HostTime start = time_at(bend.next.model, bend.from);
   const DeadlineStore attempt(faults_->real_time(deadline_for(bend, allowed)));
   for (int tries = 0; tries < kAttempts; ++tries) {
@@ -167,7 +168,7 @@ bool Writer::swap_in_time(const Terms& bend) {
 }
 
 LostClock Writer::end() {
-  static_cast<void>(look_again());  // It raises the ceiling to the present.
+  static_cast<void>(renew_snapshot());  // It raises the ceiling to the present.
   lost_ = true;
   step(Step::kSwap, shared_.ceiling);
   const Cover last{shared_.ceiling->fetch_or(Cover::kEnded)};

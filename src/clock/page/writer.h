@@ -9,7 +9,7 @@
 #include <optional>
 #include <utility>
 
-#include "clock/page/look.h"
+#include "clock/page/snapshot.h"
 #include "common/platform/fault_points.h"
 
 namespace cotime::clock {
@@ -44,7 +44,8 @@ class Writer {
   // The last that was sound.
   [[nodiscard]] Cover ceiling() const { return ceiling_; }
 
-  // True once a look has found the files ended, cut short or written over. Nothing more is published then.
+  // True once a snapshot has found the files ended, cut short or written over. Nothing more is published
+  // then.
   [[nodiscard]] bool lost() const { return lost_; }
 
   // Ends the clock for good: no reader has a bound on these files again, or gets past what this returns.
@@ -52,14 +53,14 @@ class Writer {
 
  private:
   // False if the files are lost.
-  [[nodiscard]] bool look_again();
+  [[nodiscard]] bool renew_snapshot();
   [[nodiscard]] bool commit(const Entry& offer);
   [[nodiscard]] bool swap_in_time(const Terms& bend);
 
   Shared shared_;
   platform::FaultPoints* faults_;
   Entry entry_;
-  Look seen_;
+  ClockSnapshot seen_;
   Cover ceiling_;  // The last that was sound.
   ClockModel current_;
   RawTime checked_at_{};

@@ -61,7 +61,7 @@ class Publisher {
   [[nodiscard]] Area agent_area() const { return Area{area_->memory}; }
 
   // What the guest's cycles say of their sleeps, in the ceiling's file.
-  [[nodiscard]] const CycleBoard& cycles() const { return *cycles_; }
+  [[nodiscard]] const CycleTable& cycles() const { return *cycles_; }
 
   // Names this boot of this guest.
   [[nodiscard]] std::uint64_t boot() const { return owner_.boot(); }
@@ -90,7 +90,7 @@ class Publisher {
   bool mend(const std::filesystem::path& region);
   // For the thread that calls mend().
   [[nodiscard]] RawTime counter_now() const { return files_->notes.shared.counter.now(); }
-  [[nodiscard]] const CycleBoard& cycles_now() const { return files_->ceiling_file.cycles; }
+  [[nodiscard]] const CycleTable& cycles_now() const { return files_->ceiling_file.cycles; }
 
  private:
   void replace(PageOwner::Found& found);
@@ -144,7 +144,7 @@ class Publisher {
   const records::HostStatus* status_ = nullptr;
   const records::VmclockPage* vmclock_ = nullptr;
   Markers markers_;
-  const CycleBoard* cycles_ = nullptr;
+  const CycleTable* cycles_ = nullptr;
   EpochNote shown_note_;
   std::uint32_t disruptions_ = 0;
   std::optional<Stretch> retracted_;

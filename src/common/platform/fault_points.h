@@ -43,7 +43,7 @@ enum class Point : std::uint8_t {
   kTrafficServed,  // A ring message that is not a time request was served.
 };
 
-enum class Look : std::uint8_t { kBeforeSteering, kBeforeFlip };
+enum class SnapshotPoint : std::uint8_t { kBeforeSteering, kBeforeFlip };
 
 // The daemon's two queues. Time spent in either is residence, which it measures.
 enum class Queue : std::uint8_t { kToHost, kToGuest };
@@ -104,7 +104,7 @@ class FaultPoints {
   }
 
   // The agent has just looked at its markers, and will act on what it saw.
-  virtual void looked(Look /*look*/) {}
+  virtual void took_snapshot(SnapshotPoint /*point*/) {}
 
   // It is about to look whether its clock has been disrupted.
   virtual void checking() {}

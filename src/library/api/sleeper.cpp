@@ -84,8 +84,9 @@ void tell_agent(const Reader& reader, const PeriodicWait& wait) noexcept {
   if (!files.notes.shared.member) return;
   const auto post = [&] {
     const RawTime now = files.notes.shared.counter.now_unordered();
-    const Rhythm rhythm{now + wait.left - wait.lead, wait.period, wait.spare - wait.lead, ::sched_getcpu()};
-    const_cast<CycleBoard&>(files.ceiling_file.cycles).post(rhythm, wait.phase, now);
+    const SleepPattern pattern{now + wait.left - wait.lead, wait.period, wait.spare - wait.lead,
+                               ::sched_getcpu()};
+    const_cast<CycleTable&>(files.ceiling_file.cycles).post(pattern, wait.phase, now);
     return true;
   };
   platform::unless_unmendable(post, [] { return false; });

@@ -69,7 +69,7 @@ struct PeriodicWait {
 // The calling thread's, for a wait of length `span` in this library.
 [[nodiscard]] Nanos lead_for(const Reader& reader, Nanos span, Punctuality punctuality);
 
-// Posts the sleep on the guest's CycleBoard, unless the handle is an observer. It makes no system call.
+// Posts the sleep on the guest's CycleTable, unless the handle is an observer. It makes no system call.
 void tell_agent(const Reader& reader, const PeriodicWait& wait) noexcept;
 
 // Signals are let in only while asleep, so that one which comes between two slices still ends the wait. False

@@ -20,13 +20,13 @@ constexpr Nanos reach_within(Nanos period) { return std::min(period * 2 / 15, kT
 
 }  // namespace
 
-Slack::Slack(const clock::CycleBoard& board, RawTime now) {
-  board.for_each(now, [this](const clock::Rhythm& rhythm) { cycles_.push_back(rhythm); });
+Slack::Slack(const clock::CycleTable& table, RawTime now) {
+  table.for_each(now, [this](const clock::SleepPattern& pattern) { cycles_.push_back(pattern); });
 }
 
 Slack::Gap Slack::overlap_after(int cpu, RawTime time) const {
   Gap gap{RawTime::min(), RawTime::max()};
-  for (const clock::Rhythm& cycle : cycles_) {
+  for (const clock::SleepPattern& cycle : cycles_) {
     if (cycle.cpu != cpu) continue;
     const Nanos ahead = (cycle.wakes - time) % cycle.period;
     const RawTime wakes = time + (ahead > Nanos::zero() ? ahead : ahead + cycle.period);

@@ -6,7 +6,7 @@
 #include <boost/container/static_vector.hpp>
 #include <optional>
 
-#include "clock/page/cycle_board.h"
+#include "clock/page/cycle_table.h"
 #include "servo/rounds/events.h"
 
 namespace cotime::rounds {
@@ -15,8 +15,8 @@ class Slack {
  public:
   // With no cycle, all the time is slack.
   Slack() = default;
-  // `board` may hold anything.
-  Slack(const clock::CycleBoard& board, RawTime now);
+  // `table` may hold anything.
+  Slack(const clock::CycleTable& table, RawTime now);
 
   [[nodiscard]] const auto& cycles() const { return cycles_; }
 
@@ -36,14 +36,14 @@ class Slack {
   // before `until`. No other gap begins between `time` and the later of the two.
   [[nodiscard]] Gap overlap_after(int cpu, RawTime time) const;
 
-  boost::container::static_vector<clock::Rhythm, clock::CycleBoard::kPlaces> cycles_;
+  boost::container::static_vector<clock::SleepPattern, clock::CycleTable::kPlaces> cycles_;
 };
 
 // Puts the rounds off into the slack. It learns from them how much room one needs on this machine.
 class RoundFitter {
  public:
   // The cycles keep their rhythm, so a look in every few rounds is enough.
-  void look_at(const clock::CycleBoard& board, RawTime now) { slack_ = {board, now}; }
+  void look_at(const clock::CycleTable& table, RawTime now) { slack_ = {table, now}; }
 
   // Call it as each round ends, with the sleep that was chosen for it and the period of the rounds.
   //

@@ -33,7 +33,7 @@ using nlohmann::json;
 using Steady = std::chrono::steady_clock;
 using transport::GuestRegion;
 
-constexpr Nanos kBetweenLooks = 50ms;
+constexpr Nanos kPollPeriod = 50ms;
 constexpr Nanos kPause = 2s;
 constexpr Nanos kRecovery = 3s;  // As promised.
 
@@ -41,16 +41,16 @@ void rest(const platform::StopSignal& stop, Nanos time) {
   if (stop.wait(time)) throw std::runtime_error("interrupted");
 }
 
-template <class Look>
-void keep_looking(const platform::StopSignal& stop, Nanos span, Look look) {
-  for (const auto end = Steady::now() + span; Steady::now() < end && look();) rest(stop, kBetweenLooks);
+template <class Poll>
+void keep_polling(const platform::StopSignal& stop, Nanos span, Poll poll) {
+  for (const auto end = Steady::now() + span; Steady::now() < end && poll();) rest(stop, kPollPeriod);
 }
 
 // A guest that has just started or resumed gets the time that it is promised. The watch begins after that.
-template <class Look>
-void await_synced(const platform::StopSignal& stop, Look look) {
-  keep_looking(stop, kRecovery, [&] {
-    const json guest = look();
+template <class Poll>
+void await_synced(const platform::StopSignal& stop, Poll poll) {
+  keep_polling(stop, kRecovery, [&] {
+    const json guest = poll();
     return !guest.contains("agent_problem") && !(guest.contains("paths") && guest.at("synced") == true);
   });
 }
@@ -111,7 +111,7 @@ void add_reference_cost(json& measured, const GuestRegion& region) {
 }
 
 // The agent counts as alive here, since a report that stands still gives no new pairing and soon runs out.
-json glance_at(const GuestRegion& region) {
+json describe_guest(const GuestRegion& region) {
   return monitor::describe(monitor::condition_of(region, true, monitor::reference_now(region)));
 }
 
@@ -170,8 +170,8 @@ json measure_machine(const platform::StopSignal& stop) {
 
 json measure_trial(const std::vector<std::string>& daemon_flags, const Stopwatch& watch) {
   const qualify::Trial trial(daemon_flags);
-  keep_looking(watch.stop, kRecovery, [&] { return trial.failure().empty() && !fs::exists(trial.clock()); });
-  rest(watch.stop, kBetweenLooks);
+  keep_polling(watch.stop, kRecovery, [&] { return trial.failure().empty() && !fs::exists(trial.clock()); });
+  rest(watch.stop, kPollPeriod);
   if (const std::string failure = trial.failure(); !failure.empty()) return {{"trial_failure", failure}};
   json measured = measure_named_guest(trial.region(), {}, watch);
   measured["mapping"] = measure_mapping(
@@ -186,10 +186,10 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
   auto& shared = mapping.as<GuestRegion>();
   std::optional<qualify::Pause> pause;
   if (pauser.pause) pause.emplace(with_mark(shared, pauser), kPause);
-  await_synced(watch.stop, [&] { return glance_at(shared); });
+  await_synced(watch.stop, [&] { return describe_guest(shared); });
   qualify::GuestWatch watched;
-  keep_looking(watch.stop, watch.span, [&] {
-    watched.add(glance_at(shared));
+  keep_polling(watch.stop, watch.span, [&] {
+    watched.add(describe_guest(shared));
     watched.add_identity("daemon", regions::daemon_of(region.parent_path()).value_or(0));
     if (const auto report = shared.report.read()) watched.add_identity("agent", report->agent_id);
     return true;
@@ -203,10 +203,10 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
   if (measured.at("guest").contains("line")) {
     paused = pause->run(watch.stop);
     const auto due = Steady::now() + kRecovery;
-    rest(watch.stop, 10 * kBetweenLooks);  // The first pairings may be from before the pause.
-    keep_looking(watch.stop, kRecovery, [&] {
+    rest(watch.stop, 10 * kPollPeriod);  // The first pairings may be from before the pause.
+    keep_polling(watch.stop, kRecovery, [&] {
       const bool is_due = Steady::now() >= due;
-      const json guest = glance_at(shared);
+      const json guest = describe_guest(shared);
       watched.add_pairing(guest);
       if (is_due && guest.at("synced") != true) recovered = false;
       return true;
@@ -214,7 +214,7 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
   }
   measured["pause"] = watched.pause_results(paused);
   measured["pause"]["recovered"] = recovered;
-  measured["pause"]["declared_marked"] = glance_at(shared).value("pauses_vouched_by", "") == "operator";
+  measured["pause"]["declared_marked"] = describe_guest(shared).value("pauses_vouched_by", "") == "operator";
   return measured;
 }
 
@@ -238,7 +238,7 @@ json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
   await_synced(watch.stop, [&] { return survey_guest(clock); });
   qualify::GuestWatch watched;
   json survey;
-  keep_looking(watch.stop, watch.span, [&] {
+  keep_polling(watch.stop, watch.span, [&] {
     survey = survey_guest(clock);
     watched.add(survey);
     if (survey.contains("daemon")) watched.add_identity("daemon", survey.at("daemon").at("serving"));

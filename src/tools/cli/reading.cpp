@@ -7,8 +7,8 @@
 #include <chrono>
 #include <thread>
 
-#include "clock/page/glance.h"
 #include "clock/page/page.h"
+#include "clock/page/unbounded_reading.h"
 #include "common/base/errors.h"
 #include "monitor/describe.h"
 #include "tools/cli/text.h"
@@ -72,7 +72,7 @@ nlohmann::json take_reading(const std::filesystem::path& page) {
 nlohmann::json take_any_reading(const std::filesystem::path& page) try {
   return take_reading(page);
 } catch (const std::runtime_error&) {
-  if (const auto now = clock::glance_at(page)) return describe(*now, false);
+  if (const auto now = clock::read_without_region(page)) return describe(*now, false);
   throw;
 }
 

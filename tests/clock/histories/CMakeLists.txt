@@ -1,5 +1,5 @@
 # The protocol's own sources once more, with a call to the scheduler at each shared word.
-set(protocol bound_checker entry handle look page shortcut terms trail writer)
+set(protocol bound_checker entry handle page shortcut snapshot terms trail writer)
 list(TRANSFORM protocol REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/clock/page/\\1.cpp")
 add_library(stepped_clock STATIC ${protocol} guest.cpp)
 target_link_libraries(stepped_clock PUBLIC cotime_base cotime_platform cotime_records)

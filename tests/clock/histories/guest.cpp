@@ -260,8 +260,8 @@ cotime_reading read(Attachment*& attachment, bool member, bool follows, bool& lo
   from->handle.read_carefully(shared, result);
   const int named = guest.named;
   if (!result.lost || !follows || named == from->files || attachment != from) return result.reading;
-  Look first;
-  look(shared_of(named, false), first);
+  ClockSnapshot first;
+  take_snapshot(shared_of(named, false), first);
   if (first.ended || attachment != from) return result.reading;
   Attachment& next = *new (&guest.attachments.at(guest.attached++)) Attachment{.files = named};
   next.handle.take_over(from->handle, first.terms);

@@ -25,14 +25,14 @@ struct Hook : platform::FaultPoints {
   void at(platform::Point point, Path /*path*/, std::uint16_t /*port*/) override {
     if (action) action(point);
   }
-  void looked(platform::Look /*look*/) override {
-    if (after_look) after_look();
+  void took_snapshot(platform::SnapshotPoint /*look*/) override {
+    if (after_snapshot) after_snapshot();
   }
   // Otherwise a hold-up of the test would void an offer, and the next would take over later than kLead.
   Nanos real_time(Nanos by_counter) override { return counter_stands ? 1h : by_counter; }
   bool counter_stands = false;
   std::function<void(platform::Point)> action;
-  std::function<void()> after_look;
+  std::function<void()> after_snapshot;
 };
 
 constexpr Rate ppm(double value) {

@@ -90,7 +90,7 @@ TEST(Step, NoneOnAMachineSoSlowThatEveryAttemptIsHeldUp) {
     Rig rig;
     rig.set();
     const Handle clock = rig.open();
-    rig.hook.after_look = [&] {
+    rig.hook.after_snapshot = [&] {
       rig.advance(stall);
       EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
     };

@@ -4,10 +4,10 @@
 #include <sys/shm.h>
 
 #include "clock/page/confinement.h"
-#include "clock/page/glance.h"
 #include "clock/page/loan.h"
 #include "clock/page/rig.h"
 #include "clock/page/socket_permit.h"
+#include "clock/page/unbounded_reading.h"
 #include "common/base/shortfalls.h"
 #include "support/known_bug.h"
 
@@ -139,8 +139,9 @@ TEST_F(Membership, AUserWhoLacksOnlyTheAgentIsToldSo) {
 TEST_F(Membership, SuchAUsersCommandStillGetsTheTimeWithNoBound) {
   fs::permissions(rig.sources.region, fs::perms::owner_all);
   rig.writer.reset();
-  const Helper<cotime_reading> user([] { return become(kUser, kOther); },
-                                    [&](char) { return glance_at(rig.page).value_or(cotime_reading{}); });
+  const Helper<cotime_reading> user(
+      [] { return become(kUser, kOther); },
+      [&](char) { return read_without_region(rig.page).value_or(cotime_reading{}); });
   ASSERT_TRUE(user.ready());
   rig.advance(100ms);
   EXPECT_TRUE(distrusted(user.ask()));

@@ -147,8 +147,8 @@ TEST_F(Cycle, AMembersWaitTellsTheAgentWhenItSleepsAndAnObserversDoesNot) {
   const auto notes_after_a_wait = [this](const OpenCycle& waited_on) {
     static_cast<void>(step_or_sleep(waited_on, tick));  // This starts the schedule.
     EXPECT_EQ(step_or_sleep(waited_on, tick), -EINTR);
-    std::vector<Rhythm> notes;
-    rig.writer->cycles().for_each(rig.counter(), [&](const Rhythm& note) { notes.push_back(note); });
+    std::vector<SleepPattern> notes;
+    rig.writer->cycles().for_each(rig.counter(), [&](const SleepPattern& note) { notes.push_back(note); });
     return notes;
   };
   cotime_clock* opened = nullptr;
@@ -156,7 +156,7 @@ TEST_F(Cycle, AMembersWaitTellsTheAgentWhenItSleepsAndAnObserversDoesNot) {
   const Handle observer{opened, cotime_close};
   EXPECT_TRUE(notes_after_a_wait(open_cycle(observer, 10ms, 3ms, 10us)).empty());
 
-  const std::vector<Rhythm> notes = notes_after_a_wait(cycle);
+  const std::vector<SleepPattern> notes = notes_after_a_wait(cycle);
   ASSERT_EQ(notes.size(), 1U);
   const Nanos to_tick = 10'003ms - Nanos{cotime_now(observer.get()).time_ns};
   EXPECT_EQ(notes[0].period, 10ms);

@@ -11,11 +11,11 @@ namespace cotime::rounds {
 namespace {
 
 using namespace std::chrono_literals;
-using clock::Rhythm;
+using clock::SleepPattern;
 
 constexpr RawTime kSlackOrigin{5000s};
 
-Rhythm cycle_of(Nanos period, Nanos sleep, Nanos phase = {}, int cpu = 0) {
+SleepPattern cycle_of(Nanos period, Nanos sleep, Nanos phase = {}, int cpu = 0) {
   return {kSlackOrigin + phase, period, sleep, cpu};
 }
 
@@ -23,10 +23,10 @@ Rhythm cycle_of(Nanos period, Nanos sleep, Nanos phase = {}, int cpu = 0) {
 constexpr Nanos kRoomForARound = 100us;
 
 struct Posted {
-  explicit Posted(const std::vector<Rhythm>& cycles) {
-    for (const Rhythm& cycle : cycles) board.post(cycle, ns(cycle.wakes), kSlackOrigin);
+  explicit Posted(const std::vector<SleepPattern>& cycles) {
+    for (const SleepPattern& cycle : cycles) table.post(cycle, ns(cycle.wakes), kSlackOrigin);
   }
-  clock::CycleBoard board{};
+  clock::CycleTable table{};
 };
 
 struct Rounds {
@@ -36,9 +36,9 @@ struct Rounds {
 };
 
 // When each of 128 rounds on CPU 0 begins. Those of the seconds before have shown how long a round takes.
-std::vector<RawTime> starts_by(const clock::CycleBoard& board, const Rounds& rounds = {}) {
+std::vector<RawTime> starts_by(const clock::CycleTable& table, const Rounds& rounds = {}) {
   RoundFitter fitter;
-  fitter.look_at(board, kSlackOrigin);
+  fitter.look_at(table, kSlackOrigin);
   std::vector<RawTime> starts{kSlackOrigin};
   for (int round = 1; round < 4 * 128; ++round) {
     const RawTime now = starts.back() + rounds.length;
@@ -52,19 +52,19 @@ std::vector<RawTime> starts_by(const clock::CycleBoard& board, const Rounds& rou
   return {starts.end() - 128, starts.end()};
 }
 
-std::vector<RawTime> starts_beside(const std::vector<Rhythm>& cycles, const Rounds& rounds = {}) {
-  return starts_by(Posted{cycles}.board, rounds);
+std::vector<RawTime> starts_beside(const std::vector<SleepPattern>& cycles, const Rounds& rounds = {}) {
+  return starts_by(Posted{cycles}.table, rounds);
 }
 
 // Zero while the cycle is busy.
-Nanos sleep_left(const Rhythm& cycle, RawTime time) {
+Nanos sleep_left(const SleepPattern& cycle, RawTime time) {
   const Nanos left = cycle.period - (time - cycle.wakes) % cycle.period;
   return left <= cycle.sleep ? left : Nanos::zero();
 }
 
 TEST(Slack, EveryRoundFitsIntoTheSleepOfACycleOf1To8Kilohertz) {
-  for (const Rhythm& cycle : {cycle_of(1ms, 900us), cycle_of(1ms, 110us), cycle_of(500us, 200us),
-                              cycle_of(208'333ns, 120us), cycle_of(125us, 105us)}) {
+  for (const SleepPattern& cycle : {cycle_of(1ms, 900us), cycle_of(1ms, 110us), cycle_of(500us, 200us),
+                                    cycle_of(208'333ns, 120us), cycle_of(125us, 105us)}) {
     for (const RawTime start : starts_beside({cycle})) {
       ASSERT_GE(sleep_left(cycle, start), kRoomForARound) << cycle.period.count();
     }
@@ -72,7 +72,7 @@ TEST(Slack, EveryRoundFitsIntoTheSleepOfACycleOf1To8Kilohertz) {
 }
 
 TEST(Slack, ARoundBeginsWithTheSleepIfThatIsShorterThanItself) {
-  for (const Rhythm& cycle : {cycle_of(1ms, 60us), cycle_of(125us, 25us)}) {
+  for (const SleepPattern& cycle : {cycle_of(1ms, 60us), cycle_of(125us, 25us)}) {
     for (const RawTime start : starts_beside({cycle})) ASSERT_EQ(sleep_left(cycle, start), cycle.sleep);
   }
 }
@@ -80,7 +80,7 @@ TEST(Slack, ARoundBeginsWithTheSleepIfThatIsShorterThanItself) {
 TEST(Slack, ARoundFindsTheTimeInWhichAllTheCyclesOfItsCpuSleep) {
   const std::vector cycles{cycle_of(1ms, 600us), cycle_of(500us, 300us, 100us), cycle_of(4ms, 3900us, 50us)};
   for (const RawTime start : starts_beside(cycles)) {
-    for (const Rhythm& cycle : cycles) ASSERT_GE(sleep_left(cycle, start), kRoomForARound);
+    for (const SleepPattern& cycle : cycles) ASSERT_GE(sleep_left(cycle, start), kRoomForARound);
   }
 }
 
@@ -94,12 +94,12 @@ TEST(Slack, NoRoundMovesForOtherCpusCyclesOrWhereThereIsNoSlack) {
 
 TEST(Slack, ARoundThatIsInTheSlackAlreadyStaysWhereItIs) {
   const RawTime due = kSlackOrigin + 8ms + 700us;
-  EXPECT_EQ(Slack(Posted({cycle_of(1ms, 500us)}).board, kSlackOrigin).start_for(0, due, kRoomForARound, 1ms),
+  EXPECT_EQ(Slack(Posted({cycle_of(1ms, 500us)}).table, kSlackOrigin).start_for(0, due, kRoomForARound, 1ms),
             due);
 }
 
 TEST(Slack, GuestsWhoseCyclesShareAPhaseDoNotAllBookTheStartOfTheSleep) {
-  const Slack slack(Posted({cycle_of(1ms, 500us)}).board, kSlackOrigin);
+  const Slack slack(Posted({cycle_of(1ms, 500us)}).table, kSlackOrigin);
   std::set<RawTime> starts;
   for (int guest = 0; guest < 24; ++guest)
     starts.insert(slack.start_for(0, kSlackOrigin + 8100us + guest * 16us, kRoomForARound, 1ms).value());
@@ -108,20 +108,21 @@ TEST(Slack, GuestsWhoseCyclesShareAPhaseDoNotAllBookTheStartOfTheSleep) {
 }
 
 TEST(Slack, SlowRoundsReachTheSleepOfASlowCycle) {
-  const Rhythm cycle = cycle_of(4ms, 1ms);
+  const SleepPattern cycle = cycle_of(4ms, 1ms);
   for (const RawTime start : starts_beside({cycle}, {.period = kSlowestPeriod}))
     ASSERT_GE(sleep_left(cycle, start), kRoomForARound);
 }
 
 TEST(Slack, TheSlowestRoundsAreUnder130MillisecondsApart) {
-  for (const Rhythm& cycle : {cycle_of(10ms, 1ms), cycle_of(20ms, 5ms), cycle_of(250ms, 110ms, 124ms)}) {
+  for (const SleepPattern& cycle :
+       {cycle_of(10ms, 1ms), cycle_of(20ms, 5ms), cycle_of(250ms, 110ms, 124ms)}) {
     const std::vector<RawTime> starts = starts_beside({cycle}, {.period = kSlowestPeriod});
     for (std::size_t i = 1; i < starts.size(); ++i) ASSERT_LT(starts[i] - starts[i - 1], 130ms);
   }
 }
 
 TEST(Slack, LongerRoundsGetMoreRoom) {
-  const Rhythm cycle = cycle_of(1ms, 600us);
+  const SleepPattern cycle = cycle_of(1ms, 600us);
   for (const RawTime start : starts_beside({cycle}, {.length = 200us}))
     ASSERT_GE(sleep_left(cycle, start), 400us);
 }
@@ -130,20 +131,20 @@ TEST(Slack, NoRoundMovesWhileTheDaemonDoesNotAnswer) {
   EXPECT_EQ(starts_beside({cycle_of(1ms, 200us)}, {.answered = false}), starts_beside({}));
 }
 
-TEST(Slack, WhateverTheBoardHoldsNoRoundComesEarlyOr9MillisecondsAfterTheLast) {
+TEST(Slack, WhateverTheTableHoldsNoRoundComesEarlyOr9MillisecondsAfterTheLast) {
   std::mt19937_64 random(1);
   const auto below = [&](Nanos most) { return static_cast<std::int64_t>(random() % most.count()); };
   int moved = 0;
-  for (int boards = 0; boards < 200; ++boards) {
-    std::array<std::int64_t, sizeof(clock::CycleBoard) / 8> words{};
-    for (std::size_t i = 0; i < 4 * (1 + boards % clock::CycleBoard::kPlaces); ++i) {
+  for (int tables = 0; tables < 200; ++tables) {
+    std::array<std::int64_t, sizeof(clock::CycleTable) / 8> words{};
+    for (std::size_t i = 0; i < 4 * (1 + tables % clock::CycleTable::kPlaces); ++i) {
       const std::array plausible{std::int64_t{0}, ns(kSlackOrigin) + below(1ms), below(20ms), below(20ms)};
       const std::array wild{INT64_MIN, INT64_MAX, std::int64_t{-1}, static_cast<std::int64_t>(random())};
       words[i] = random() % 4 != 0 ? plausible[i % 4] : wild[random() % 4];
     }
-    clock::CycleBoard board{};
-    std::memcpy(static_cast<void*>(&board), words.data(), sizeof board);
-    moved += starts_by(board) != starts_beside({}) ? 1 : 0;
+    clock::CycleTable table{};
+    std::memcpy(static_cast<void*>(&table), words.data(), sizeof table);
+    moved += starts_by(table) != starts_beside({}) ? 1 : 0;
   }
   EXPECT_GT(moved, 40);
 }

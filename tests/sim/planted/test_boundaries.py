@@ -14,7 +14,7 @@ MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adj
 # The agent's services date logs and handovers, pace their own work and feed chrony. None of that reaches the
 # estimate.
 SERVICES = ("calibration_keeper", "capture", "chrony_feed", "clock_comparison", "event_log",
-            "status_service", "disk_note", "handover_date", "courtesy")
+            "status_service", "disk_note", "handover_date", "housekeeping_pacer")
 
 
 def output_of(*command):

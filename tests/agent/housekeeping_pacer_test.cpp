@@ -1,4 +1,4 @@
-#include "agent/courtesy.h"
+#include "agent/housekeeping_pacer.h"
 
 #include <gtest/gtest.h>
 
@@ -14,52 +14,52 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class CourtesyTest : public testing::Test {
+class HousekeepingPacerTest : public testing::Test {
  protected:
   static constexpr RawTime kNow{5000s};
 
   // Its next sleep ends 12 ms from now.
-  void post_cycle(int cpu, Nanos sleep) { board_.post({kNow + 12ms, 15ms, sleep, cpu}, 0, kNow); }
+  void post_cycle(int cpu, Nanos sleep) { table_.post({kNow + 12ms, 15ms, sleep, cpu}, 0, kNow); }
 
   // How long `work` takes on the first CPU, in a spell of its own.
   Nanos time_on_first_cpu(const std::function<void()>& work) {
     const Nanos began = read_clock(CLOCK_MONOTONIC);
     std::jthread([&] {
       ASSERT_EQ(platform::keep_on(::pthread_self(), {cpus_.data(), 1}), 0);
-      courtesy_.begin_spell(board_, kNow);
+      pacer_.begin_spell(table_, kNow);
       work();
     }).join();
     return read_clock(CLOCK_MONOTONIC) - began;
   }
 
   std::vector<int> cpus_of_disk_work() {
-    courtesy_.begin_spell(board_, kNow);
+    pacer_.begin_spell(table_, kNow);
     std::vector<int> during;
-    courtesy_.do_disk_work([&] { during = platform::inherited_cores(); });
+    pacer_.do_disk_work([&] { during = platform::inherited_cores(); });
     EXPECT_EQ(platform::inherited_cores(), cpus_);
     return during;
   }
 
   std::vector<int> cpus_ = platform::inherited_cores();
-  clock::CycleBoard board_{};
-  Courtesy courtesy_;
+  clock::CycleTable table_{};
+  HousekeepingPacer pacer_;
 };
 
-TEST_F(CourtesyTest, HousekeepingAndDiskWorkWaitForTheSleepOfTheCycleOnTheirCpu) {
+TEST_F(HousekeepingPacerTest, HousekeepingAndDiskWorkWaitForTheSleepOfTheCycleOnTheirCpu) {
   post_cycle(cpus_[0], 2ms);
-  EXPECT_GE(time_on_first_cpu([this] { courtesy_.await_slack(); }), 10ms);
-  EXPECT_GE(time_on_first_cpu([this] { courtesy_.do_disk_work([] {}); }), 10ms);
+  EXPECT_GE(time_on_first_cpu([this] { pacer_.await_slack(); }), 10ms);
+  EXPECT_GE(time_on_first_cpu([this] { pacer_.do_disk_work([] {}); }), 10ms);
 }
 
-TEST_F(CourtesyTest, PiecesKeepApartBesideACycleThatNeverSleeps) {
+TEST_F(HousekeepingPacerTest, PiecesKeepApartBesideACycleThatNeverSleeps) {
   post_cycle(cpus_[0], 0ms);
   const auto five_pieces = [this] {
-    for (int piece = 0; piece < 5; ++piece) courtesy_.await_slack();
+    for (int piece = 0; piece < 5; ++piece) pacer_.await_slack();
   };
   EXPECT_GE(time_on_first_cpu(five_pieces), 5ms);
 }
 
-TEST_F(CourtesyTest, DiskWorkLeavesTheCpusOfCyclesUnlessAllHaveOne) {
+TEST_F(HousekeepingPacerTest, DiskWorkLeavesTheCpusOfCyclesUnlessAllHaveOne) {
   ASSERT_GE(cpus_.size(), 2U);
   EXPECT_EQ(cpus_of_disk_work(), cpus_);
   post_cycle(cpus_[0], 14ms);
@@ -72,19 +72,19 @@ TEST_F(CourtesyTest, DiskWorkLeavesTheCpusOfCyclesUnlessAllHaveOne) {
   ASSERT_EQ(platform::keep_on(::pthread_self(), all), 0);
 }
 
-TEST_F(CourtesyTest, DiskWorkThatOutlastsItsSpellMayUseEveryCpuAgain) {
+TEST_F(HousekeepingPacerTest, DiskWorkThatOutlastsItsSpellMayUseEveryCpuAgain) {
   post_cycle(cpus_[0], 14ms);
-  courtesy_.begin_spell(board_, kNow);
-  courtesy_.do_disk_work([this] {
-    std::jthread([this] { courtesy_.begin_spell(board_, kNow); }).join();
+  pacer_.begin_spell(table_, kNow);
+  pacer_.do_disk_work([this] {
+    std::jthread([this] { pacer_.begin_spell(table_, kNow); }).join();
     EXPECT_EQ(platform::inherited_cores(), cpus_);
   });
 }
 
-TEST_F(CourtesyTest, AThreadWhoseDiskWorkFailsGetsItsCpusBack) {
+TEST_F(HousekeepingPacerTest, AThreadWhoseDiskWorkFailsGetsItsCpusBack) {
   post_cycle(cpus_[0], 14ms);
-  courtesy_.begin_spell(board_, kNow);
-  EXPECT_THROW(courtesy_.do_disk_work([] { throw std::runtime_error("full"); }), std::runtime_error);
+  pacer_.begin_spell(table_, kNow);
+  EXPECT_THROW(pacer_.do_disk_work([] { throw std::runtime_error("full"); }), std::runtime_error);
   EXPECT_EQ(platform::inherited_cores(), cpus_);
 }
 

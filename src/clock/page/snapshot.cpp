@@ -1,4 +1,4 @@
-#include "clock/page/look.h"
+#include "clock/page/snapshot.h"
 
 #include <algorithm>
 
@@ -75,7 +75,7 @@ void add_trail(const Shared& shared, const Terms& terms, View& view) {
   if (shared.trails != nullptr && lacks_a_date(terms, view)) view.trail = shared.trails->highest(terms);
 }
 
-void look(const Shared& shared, Look& seen) {
+void take_snapshot(const Shared& shared, ClockSnapshot& seen) {
   const Page& page = *shared.page;
   const Terms& terms = seen.terms;
   for (;;) {

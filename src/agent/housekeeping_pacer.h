@@ -30,16 +30,16 @@ class Countdown {
 };
 
 // Any thread but the timing thread may use it. Detached work must hold a share of it.
-class Courtesy {
+class HousekeepingPacer {
  public:
   // The main thread calls this as each spell of housekeeping begins. `now` is the guest's counter.
   // An `urgent` spell may restore the clock's bound, so its pieces do not wait.
   //
   // It also frees the disk work of earlier spells to use every CPU again, since a real-time program that the
-  // board does not show may be starving it.
-  void begin_spell(const clock::CycleBoard& board, RawTime now, bool urgent = false);
+  // table does not show may be starving it.
+  void begin_spell(const clock::CycleTable& table, RawTime now, bool urgent = false);
 
-  // Returns when a piece of work can begin. Whatever the board says, no wait lasts beyond 20 ms into the
+  // Returns when a piece of work can begin. Whatever the table says, no wait lasts beyond 20 ms into the
   // spell.
   void await_slack();
 

@@ -1,4 +1,4 @@
-#include "agent/courtesy.h"
+#include "agent/housekeeping_pacer.h"
 
 #include <sched.h>
 #include <unistd.h>
@@ -27,18 +27,18 @@ Countdown::Countdown(Nanos length) : end_(read_clock(CLOCK_MONOTONIC) + length) 
 
 Nanos Countdown::left() const { return std::max(end_ - read_clock(CLOCK_MONOTONIC), Nanos::zero()); }
 
-void Courtesy::begin_spell(const clock::CycleBoard& board, RawTime now, bool urgent) {
+void HousekeepingPacer::begin_spell(const clock::CycleTable& table, RawTime now, bool urgent) {
   const std::scoped_lock lock{mutex_};
   began_monotonic_ = read_clock(CLOCK_MONOTONIC);
   began_ = now;
   urgent_ = urgent;
-  slack_ = {board, now};
+  slack_ = {table, now};
   outranks_controllers_ = platform::own_priority() > 1;
   for (const auto& [thread, cpus] : moved_) platform::keep_thread_on(thread, cpus);
   allowed_ = slack_.cycles().empty() ? std::vector<int>{} : platform::cores_of(0);
 }
 
-void Courtesy::wait_for_gap(bool within_spell) {
+void HousekeepingPacer::wait_for_gap(bool within_spell) {
   std::unique_lock lock{mutex_};
   if (within_spell && urgent_) return;
   const Nanos passed = read_clock(CLOCK_MONOTONIC) - began_monotonic_;
@@ -50,27 +50,28 @@ void Courtesy::wait_for_gap(bool within_spell) {
   platform::sleep_for(interrupts ? std::min(kBetweenInterruptions, reach) : *start - now);
 }
 
-void Courtesy::await_slack() { wait_for_gap(true); }
+void HousekeepingPacer::await_slack() { wait_for_gap(true); }
 
-void Courtesy::leave_cycles() {
+void HousekeepingPacer::leave_cycles() {
   std::unique_lock lock{mutex_};
   std::vector<int> free = allowed_;
-  for (const clock::Rhythm& cycle : slack_.cycles()) std::erase(free, cycle.cpu);
+  for (const clock::SleepPattern& cycle : slack_.cycles()) std::erase(free, cycle.cpu);
   if (free.empty() || free.size() == allowed_.size()) return;
   moved_[::gettid()] = allowed_;
   lock.unlock();  // The move ends only when the thread runs there.
   platform::keep_thread_on(0, free);
 }
 
-void Courtesy::do_disk_work(const std::function<void()>& work) {
+void HousekeepingPacer::do_disk_work(const std::function<void()>& work) {
   wait_for_gap(false);
   leave_cycles();
-  const std::unique_ptr<Courtesy, void (*)(Courtesy*)> move{this, [](Courtesy* self) { self->end_move(); }};
+  const std::unique_ptr<HousekeepingPacer, void (*)(HousekeepingPacer*)> move{
+      this, [](HousekeepingPacer* self) { self->end_move(); }};
   work();
   wait_for_gap(false);  // For the thread's own end, or its way back to sleep.
 }
 
-void Courtesy::end_move() {
+void HousekeepingPacer::end_move() {
   const std::scoped_lock lock{mutex_};
   if (moved_.empty()) return;
   if (const auto move = moved_.extract(::gettid())) platform::keep_thread_on(0, move.mapped());

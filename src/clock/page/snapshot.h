@@ -24,7 +24,7 @@ struct Shared {
   const Trails* trails = nullptr;
 };
 
-struct Look {
+struct ClockSnapshot {
   Terms terms;    // Those of an unset clock, if the page has been destroyed.
   Cover ceiling;  // A member's covers the verdict. Zeros if it does not fit the page.
   View view;
@@ -33,7 +33,7 @@ struct Look {
 };
 
 // A member raises or holds the ceiling as the verdict asks. It tries again only if somebody else has got on.
-void look(const Shared& shared, Look& seen);
+void take_snapshot(const Shared& shared, ClockSnapshot& seen);
 
 // The dates of the markers are fetched only if the signal is not the one in `known`.
 [[nodiscard]] View view_of(const Shared& shared, const Markers& known);

@@ -12,6 +12,6 @@
 namespace cotime::clock {
 
 // It has no bound, and a private epoch. Empty if anything else is amiss.
-[[nodiscard]] std::optional<cotime_reading> glance_at(const std::filesystem::path& page);
+[[nodiscard]] std::optional<cotime_reading> read_without_region(const std::filesystem::path& page);
 
 }  // namespace cotime::clock

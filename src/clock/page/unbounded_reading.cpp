@@ -1,4 +1,4 @@
-#include "clock/page/glance.h"
+#include "clock/page/unbounded_reading.h"
 
 #include <cerrno>
 
@@ -9,14 +9,14 @@
 
 namespace cotime::clock {
 
-std::optional<cotime_reading> glance_at(const std::filesystem::path& page) {
+std::optional<cotime_reading> read_without_region(const std::filesystem::path& page) {
   MappedFiles files;
   if (Files::map(page.c_str(), platform::Access::kRead, nullptr, files) != 0 ||
       files->attach_ceiling(beside(page, kCeilingSuffix).c_str(), platform::Access::kRead) != 0 ||
       files->attach_markers(files->page.vmclock.c_str(), files->page.region.c_str()) != EACCES)
     return std::nullopt;
-  Look seen;
-  look(files->notes.shared, seen);
+  ClockSnapshot seen;
+  take_snapshot(files->notes.shared, seen);
   const Terms& terms = seen.terms;
   if (!seen.ceiling.present()) return std::nullopt;
   if (!terms.is_set()) return cotime_reading{0, COTIME_UNBOUNDED, COTIME_UNSYNCED};
