@@ -24,8 +24,8 @@
 #include "daemon/reference/lookout.h"
 #include "daemon/reference/sleep_hook.h"
 #include "daemon/serve/crowd.h"
-#include "daemon/serve/head_start.h"
 #include "daemon/serve/responders.h"
+#include "daemon/serve/startup_boost.h"
 #include "daemon/service.h"
 #include "daemon/standby/briefer.h"
 #include "monitor/shortfalls.h"
@@ -110,9 +110,9 @@ void run_daemon(const Options& options) {
   const platform::IsolatedCores isolated;
   if (!isolated.leave()) spdlog::warn("every CPU that the daemon may use is isolated, so it runs on those");
   // A responder with a core of its own needs no priority.
-  HeadStart head_start(options.cpu >= 0 ? 0 : options.rescue_priority);
+  StartupBoost startup_boost(options.cpu >= 0 ? 0 : options.rescue_priority);
   platform::Descriptor watch = RegionFolder::new_watch();
-  const auto mover = rescue::start_mover(watch, head_start.granted() > 0);
+  const auto mover = rescue::start_mover(watch, startup_boost.granted() > 0);
   platform::survive_lost_pages();
   const FoundAtStart found{events::unchanged_since(options.regions), read_clock(CLOCK_BOOTTIME)};
   if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
@@ -125,7 +125,7 @@ void run_daemon(const Options& options) {
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
       .boot_id = transport::identity_of(platform::boot_id()),
       .cores_to_spin_on =
-          rounds::cores_to_spin_on(platform::inherited_cores().size(), head_start.granted() > 0),
+          rounds::cores_to_spin_on(platform::inherited_cores().size(), startup_boost.granted() > 0),
       .may_change_epoch = static_cast<std::uint8_t>(options.may_change_epoch)};
   Lookout lookout(options, reference, info.host_id);
   lookout.look(info, folder.port_table());
@@ -135,8 +135,8 @@ void run_daemon(const Options& options) {
   info.demand = demand_of(folder.port_table(), reference.now());
   announce(folder.port_table(), info, reference.now());
   const auto answers = std::make_shared<SourceAnswers>();
-  Responders responders(options, head_start.granted(), reference, folder.port_table(), faults, answers);
-  head_start.end();
+  Responders responders(options, startup_boost.granted(), reference, folder.port_table(), faults, answers);
+  startup_boost.end();
   Briefer briefer(options, reference, folder);
   keep_asking(SourceAddresses::of(options.time_source), answers);
 

@@ -26,7 +26,7 @@ struct Script {
   Nanos round = 100us;  // The CPU time of one.
   std::function<bool(Nanos)> controller_runs = [](Nanos) { return true; };
   bool neighbours_fill_the_gaps = false;  // They leave the core only to a real-time thread.
-  Span rescues_fill_the_core{};           // The neighbours', so that not even the highest loan gets it.
+  Span rescues_fill_the_core{};           // The neighbours', so that not even the highest boost gets it.
 };
 
 struct Round {
@@ -48,13 +48,13 @@ class ScriptedCore final : public Scheduler {
   [[nodiscard]] Nanos cpu_time_of_others() const override { return used_; }
   [[nodiscard]] bool call_waits() const override { return false; }
   void lend(pid_t thread, int priority) override {
-    if (thread == kTiming && priority > lent()) loans_.push_back(priority);
+    if (thread == kTiming && priority > lent()) boosts_.push_back(priority);
   }
   void lend_to_all(int priority, pid_t except) override {
     if (except != kTiming) lend(kTiming, priority);
   }
-  [[nodiscard]] std::size_t loans() const override { return loans_.size(); }
-  void take_back_all_but(std::size_t oldest_loans) override { loans_.resize(oldest_loans); }
+  [[nodiscard]] std::size_t boosts() const override { return boosts_.size(); }
+  void take_back_all_but(std::size_t oldest_boosts) override { boosts_.resize(oldest_boosts); }
   void wake(pid_t /*thread*/) override {}
   void sleep_for(Nanos time) override { static_cast<void>(wait_until(now() + time, false)); }
   [[nodiscard]] Event wait_until(Pulse::Time time, bool /*hears_calls*/) override {
@@ -75,7 +75,7 @@ class ScriptedCore final : public Scheduler {
     book_round();
   }
 
-  [[nodiscard]] int lent() const { return loans_.empty() ? 0 : loans_.back(); }
+  [[nodiscard]] int lent() const { return boosts_.empty() ? 0 : boosts_.back(); }
 
   void book_round() {
     pulses_.timing.promise(kTiming, now() + script_.rest, slack_within(script_.margin, script_.rest));
@@ -108,7 +108,7 @@ class ScriptedCore final : public Scheduler {
   Nanos used_{};
   Nanos left_{};  // Of the present round.
   bool lifted_ = false;
-  std::vector<int> loans_;
+  std::vector<int> boosts_;
   std::vector<Round> rounds_;
 };
 

@@ -82,8 +82,8 @@ class FaultPoints {
 
   // Offered each Delay_Req when its turn in the queue comes, and each reply. True if the module keeps it;
   // it may then hand it back later, twice, or never.
-  virtual bool divert(Queue /*queue*/, const Parcel& /*parcel*/) { return false; }
-  virtual bool release(Queue /*queue*/, Parcel& /*parcel*/) { return false; }
+  virtual bool divert(Queue /*queue*/, const Parcel& /*queued*/) { return false; }
+  virtual bool release(Queue /*queue*/, Parcel& /*queued*/) { return false; }
   virtual bool holds_parcel() { return false; }
 
   // The points for one more of the daemon's responders. They live as long as these. Only the main thread

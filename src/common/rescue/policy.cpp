@@ -35,12 +35,12 @@ constexpr Nanos kLongestCommand = std::chrono::seconds{5};
 Nanos full_wait_after(Nanos slack) { return slack > kLeastSlack ? kWaitForAGap : kWaitForAGap - kLeastSlack; }
 
 // Takes back whatever is lent while it lives.
-class Loans {
+class BoostScope {
  public:
-  explicit Loans(Scheduler& scheduler) : scheduler_(scheduler), older_(scheduler.loans()) {}
-  Loans(const Loans&) = delete;
-  Loans& operator=(const Loans&) = delete;
-  ~Loans() { scheduler_.take_back_all_but(older_); }
+  explicit BoostScope(Scheduler& scheduler) : scheduler_(scheduler), older_(scheduler.boosts()) {}
+  BoostScope(const BoostScope&) = delete;
+  BoostScope& operator=(const BoostScope&) = delete;
+  ~BoostScope() { scheduler_.take_back_all_but(older_); }
 
  private:
   Scheduler& scheduler_;
@@ -87,7 +87,7 @@ bool Policy::rescue(bool with_all_threads) {
     const bool lifts = ++turns == 2;
     if (lifts) lifted_at_ = scheduler_.now();
     if (lifts && command_) command_->starved = true;
-    const Loans loans(scheduler_);
+    const BoostScope boosts(scheduler_);
     for (const pid_t thread : threads) {
       scheduler_.lend(thread, priority);
       scheduler_.wake(thread);
@@ -123,7 +123,7 @@ bool Policy::await_gap(Pulse::Time began, Nanos time) {
 }
 
 void Policy::give_slice() const {
-  const Loans loans(scheduler_);
+  const BoostScope boosts(scheduler_);
   // A round in slices would be of no use.
   scheduler_.lend_to_all(std::max(priority_ - 1, 1), pulses_.timing.thread());
   scheduler_.sleep_for(kSlice);

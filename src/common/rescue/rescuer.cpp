@@ -34,7 +34,7 @@ class KernelScheduler final : public Scheduler {
     constexpr unsigned kOfOneThread = 6;
     timespec used{};
     const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3 | kOfOneThread);
-    static_cast<void>(::clock_gettime(clock, &used));  // A thread that has ended gets no loan either.
+    static_cast<void>(::clock_gettime(clock, &used));  // A thread that has ended gets no boost either.
     return std::chrono::seconds{used.tv_sec} + Nanos{used.tv_nsec};
   }
 
@@ -48,9 +48,10 @@ class KernelScheduler final : public Scheduler {
   }
 
   void lend(pid_t thread, int priority) override {
-    Loan loan{.thread = thread, .policy = ::sched_getscheduler(thread)};
-    if (loans_.size() == loans_.capacity() || ::sched_getparam(thread, &loan.own) != 0) return;
-    if (loan.own.sched_priority < priority && set(thread, SCHED_FIFO, {priority})) loans_.push_back(loan);
+    Boost raised{.thread = thread, .policy = ::sched_getscheduler(thread)};
+    if (boosts_.size() == boosts_.capacity() || ::sched_getparam(thread, &raised.own) != 0) return;
+    if (raised.own.sched_priority < priority && set(thread, SCHED_FIFO, {priority}))
+      boosts_.push_back(raised);
   }
 
   void lend_to_all(int priority, pid_t except) override {
@@ -66,11 +67,11 @@ class KernelScheduler final : public Scheduler {
     }
   }
 
-  [[nodiscard]] std::size_t loans() const override { return loans_.size(); }
+  [[nodiscard]] std::size_t boosts() const override { return boosts_.size(); }
 
-  void take_back_all_but(std::size_t oldest_loans) override {
-    for (; loans_.size() > oldest_loans; loans_.pop_back())
-      set(loans_.back().thread, loans_.back().policy, loans_.back().own);
+  void take_back_all_but(std::size_t oldest_boosts) override {
+    for (; boosts_.size() > oldest_boosts; boosts_.pop_back())
+      set(boosts_.back().thread, boosts_.back().policy, boosts_.back().own);
   }
 
   void wake(pid_t thread) override { ::tgkill(::getpid(), thread, kWakeSignal); }
@@ -98,7 +99,7 @@ class KernelScheduler final : public Scheduler {
   }
 
  private:
-  struct Loan {
+  struct Boost {
     pid_t thread;
     int policy;
     sched_param own{};
@@ -116,7 +117,7 @@ class KernelScheduler final : public Scheduler {
   }
 
   // The id must be one of this process's threads, and still be. What the thread starts does not inherit the
-  // loan.
+  // boost.
   static bool set(pid_t thread, int policy, const sched_param& priority) {
     return ::tgkill(::getpid(), thread, 0) == 0 &&
            ::sched_setscheduler(thread, policy | SCHED_RESET_ON_FORK, &priority) == 0;
@@ -126,7 +127,7 @@ class KernelScheduler final : public Scheduler {
   int threads_;
   int calls_;
   int stop_;
-  boost::container::static_vector<Loan, 128> loans_;
+  boost::container::static_vector<Boost, 128> boosts_;
 };
 
 }  // namespace

@@ -25,8 +25,8 @@ class Scheduler {
   // These lend a real-time priority, unless the thread has as high a one.
   virtual void lend(pid_t thread, int priority) = 0;
   virtual void lend_to_all(int priority, pid_t except) = 0;
-  [[nodiscard]] virtual std::size_t loans() const = 0;
-  virtual void take_back_all_but(std::size_t oldest_loans) = 0;
+  [[nodiscard]] virtual std::size_t boosts() const = 0;
+  virtual void take_back_all_but(std::size_t oldest_boosts) = 0;
 
   virtual void wake(pid_t thread) = 0;  // It ends that thread's sleep.
   virtual void sleep_for(Nanos time) = 0;

@@ -62,17 +62,17 @@ bool goes_unserved(const transport::GuestRegion& region, HostTime now, Nanos tim
          region.next_round_ns.load(std::memory_order_relaxed) > ns(now - kWordLasts);
 }
 
-Responder::Responder(Crew& crew, std::size_t number, int priority,
+Responder::Responder(ResponderGroup& group, std::size_t number, int priority,
                      std::shared_ptr<const PortTable> port_table, platform::FaultPoints& faults)
-    : crew_(crew),
+    : group_(group),
       number_(number),
       port_tables_(std::move(port_table)),
-      watch_(crew.options, crew.reference, faults, crew.standing),
+      watch_(group.options, group.reference, faults, group.standing),
       // Only a steered reference can step while this thread runs.
-      server_(crew.reference, crew.standing, faults, crew.taken, number + (is_standby() ? kResponders : 0),
-              crew.reference.steered() ? &watch_ : nullptr),
+      server_(group.reference, group.standing, faults, group.taken, number + (is_standby() ? kResponders : 0),
+              group.reference.steered() ? &watch_ : nullptr),
       priority_(priority),
-      precedence_(crew.posts[number].precedence) {}
+      boost_(group.slots[number].boost) {}
 
 // What came between the time for a turn and its start.
 struct Responder::Wait {
@@ -86,93 +86,94 @@ struct Responder::Wait {
 };
 
 void Responder::run(const std::stop_token& stop) {
-  Crew::Post& post = crew_.posts[number_];
+  ResponderGroup::Slot& slot = group_.slots[number_];
   platform::RunDelay run_delay;
-  for (HostTime wakes = crew_.reference.now(); !stop.stop_requested();) {
-    if (!due(house_kept_, crew_.out_of_reach, kCallsLast)) precedence_.scatter_answer();
-    const HostTime now = crew_.reference.now();
+  for (HostTime wakes = group_.reference.now(); !stop.stop_requested();) {
+    if (!due(house_kept_, group_.out_of_reach, kCallsLast)) boost_.scatter_answer();
+    const HostTime now = group_.reference.now();
     const Nanos late = std::max<Nanos>(now - wakes, {});
     const auto waits = priority_ > 0 ? run_delay.take() : platform::RunDelay::Waits{};
     const Wait wait{late, std::min(waits.time, late)};
-    precedence_.pay_for_gaps(now, waits.time, waits.count);
-    const bool called = precedence_.begin_turn(now, late >= kKeptWaiting);
-    crew_.loan.tend(now);
+    boost_.pay_for_gaps(now, waits.time, waits.count);
+    const bool called = boost_.begin_turn(now, late >= kKeptWaiting);
+    group_.main_boost.tend(now);
     heed(now, wait);
     if (called) {
       // It then waits for its core and does not sleep, so that it sees when that falls free.
-      post.wakes.store(wakes = std::min(wakes, now), std::memory_order_relaxed);
+      slot.wakes.store(wakes = std::min(wakes, now), std::memory_order_relaxed);
       answer_call(now);
-      static_cast<void>(precedence_.end_turn(crew_.reference.now()));
+      static_cast<void>(boost_.end_turn(group_.reference.now()));
       continue;
     }
-    if (core_is_taken()) precedence_.fall();
+    if (core_is_taken()) boost_.fall();
     const HostTime wanted = take_turn(now, wait, stop);
-    wakes = std::max(wanted, precedence_.end_turn(crew_.reference.now()));
-    post.listened.store({}, std::memory_order_relaxed);
-    post.wakes.store(wakes, std::memory_order_relaxed);
-    precedence_.sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kResponders * kTick));
+    wakes = std::max(wanted, boost_.end_turn(group_.reference.now()));
+    slot.listened.store({}, std::memory_order_relaxed);
+    slot.wakes.store(wakes, std::memory_order_relaxed);
+    boost_.sleep_for(std::min<Nanos>(wakes - group_.reference.now(), kResponders * kTick));
   }
 }
 
 // A priority helps only if another task is in the way, and is worth its cost only if a guest suffers.
 void Responder::heed(HostTime now, const Wait& wait) {
   latency_ += (std::min(wait.late, kTick) - latency_) / kLatencySmoothing;
-  if (!on_duty_) precedence_.fall();
+  if (!on_duty_) boost_.fall();
   if (priority_ == 0 || !on_duty_) return;
-  raised_turns_ = precedence_.raised() ? std::min(raised_turns_ + 1, kRecentTurns) : 0;
+  raised_turns_ = boost_.raised() ? std::min(raised_turns_ + 1, kRecentTurns) : 0;
   if (raised_turns_ > 0) kept_waiting_ += ((wait.any() ? 1 : 0) - kept_waiting_) / raised_turns_;
-  bool needed = !due(now, crew_.kept_apart, kCallsLast);
+  bool needed = !due(now, group_.kept_apart, kCallsLast);
   if (wait.any() && due(now, guests_asked_, kTick)) {
     guests_asked_ = now;
     const auto one_goes_unserved = [&](Nanos time) {
       return std::ranges::any_of(server_.ports().members(),
                                  [&](const Port* port) { return goes_unserved(*port->region, now, time); });
     };
-    const bool controllers = precedence_.raised() && kept_waiting_ >= kOftenKeptWaiting;
+    const bool controllers = boost_.raised() && kept_waiting_ >= kOftenKeptWaiting;
     // After an outage there is no time to wait for a guest's word. A standby leaves none.
     const bool restarted = !is_standby() && wait.late >= kKeptWaiting && !due(now, started_, kWordLasts);
     if (restarted || one_goes_unserved(wait.for_a_task() ? kUnservedTooLong : kOutOfReach)) {
       needed = true;
-      if (controllers) crew_.kept_apart = now;
-      if (controllers && one_goes_unserved(kOutOfReach)) crew_.out_of_reach = now;
+      if (controllers) group_.kept_apart = now;
+      if (controllers && one_goes_unserved(kOutOfReach)) group_.out_of_reach = now;
     }
   }
   if (needed && !core_is_taken())
-    precedence_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
+    boost_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
 }
 
 // A core has real-time turns for one responder only: the first of those on it that wants them.
 bool Responder::core_is_taken() {
   const int core = ::sched_getcpu();
-  crew_.posts[number_].core.store(core, std::memory_order_relaxed);
-  return std::ranges::any_of(std::span(crew_.posts).first(number_), [core](const Crew::Post& post) {
-    return post.precedence.raised() && post.core.load(std::memory_order_relaxed) == core;
-  });
+  group_.slots[number_].core.store(core, std::memory_order_relaxed);
+  return std::ranges::any_of(
+      std::span(group_.slots).first(number_), [core](const ResponderGroup::Slot& slot) {
+        return slot.boost.raised() && slot.core.load(std::memory_order_relaxed) == core;
+      });
 }
 
-Crew::Post* Responder::next_raised() const {
+ResponderGroup::Slot* Responder::next_raised() const {
   for (std::size_t step = 1; step < kResponders; ++step) {
-    if (Crew::Post& post = crew_.posts[(number_ + step) % kResponders]; post.precedence.raised())
-      return &post;
+    if (ResponderGroup::Slot& slot = group_.slots[(number_ + step) % kResponders]; slot.boost.raised())
+      return &slot;
   }
   return nullptr;
 }
 
 // Gives the time to wake again. Calls go round the raised responders.
 HostTime Responder::take_turn(HostTime now, const Wait& wait, const std::stop_token& stop) {
-  const bool calls = precedence_.raised() && !due(now, crew_.kept_apart, kCallsLast);
-  Crew::Post* const next = calls ? next_raised() : nullptr;
+  const bool calls = boost_.raised() && !due(now, group_.kept_apart, kCallsLast);
+  ResponderGroup::Slot* const next = calls ? next_raised() : nullptr;
   if (next == nullptr || !expect(now, false).awaits(now)) return attend(stop);
   const bool next_is_overdue = now - next->wakes.load(std::memory_order_relaxed) >= kKeptWaiting;
   // After a call it leaves its core to the guests at once.
-  if ((wait.any() || next_is_overdue) && next->precedence.call(now, priority_)) return now + kStandBy;
+  if ((wait.any() || next_is_overdue) && next->boost.call(now, priority_)) return now + kStandBy;
   return std::min(attend(stop), now + kStandBy);
 }
 
 // Moves `now` on. False if the reference stands still or cannot be read, so that no span would ever end.
 bool Responder::work(HostTime& now) {
   server_.work(now);
-  const HostTime before = std::exchange(now, crew_.reference.now());
+  const HostTime before = std::exchange(now, group_.reference.now());
   if (now == before) house_kept_ = now - kHousePeriod;
   return now != before;
 }
@@ -181,31 +182,31 @@ void Responder::answer_call(HostTime now) {
   if (!keep_house()) return;
   expect(now, true);
   // A standby's responder may have given up its priority since the call, and then nothing would end the turn.
-  while (precedence_.raised() && precedence_.goes_on(now) && work(now)) {
+  while (boost_.raised() && boost_.goes_on(now) && work(now)) {
   }
 }
 
 // From a wake-up to the next sleep. Gives the time to wake again.
 HostTime Responder::attend(const std::stop_token& stop) {
-  const bool polls = crew_.options.mode == Mode::kPoll && number_ == 0;
+  const bool polls = group_.options.mode == Mode::kPoll && number_ == 0;
   bool fine = keep_house();
   // Only one listens at a time: a second would slow every crossing, and spend CPU time for nothing.
   bool relieved = !polls && one_listens(kResponders, house_kept_);
   if (on_duty_ && !relieved) {
-    crew_.relief_due = precedence_.turn_ends();
+    group_.relief_due = boost_.turn_ends();
     server_.begin_sweep();
     longest_linger_ = expect(house_kept_, true).longest_linger(house_kept_);
   }
   for (Nanos at_least{}; fine && !stop.stop_requested();) {
     relieved = relieved || !listen(at_least);
-    const HostTime now = crew_.reference.now();
+    const HostTime now = group_.reference.now();
     if (!relieved && due(now, house_kept_, kHousePeriod)) {
       platform::give_way();
       fine = keep_house();
     }
     const rounds::Schedule schedule = expect(now, !relieved);
     if (relieved) return stand_by(now, schedule);
-    if (!precedence_.goes_on(now)) return server_.holds_request() ? now : next_turn(now, schedule, kStandBy);
+    if (!boost_.goes_on(now)) return server_.holds_request() ? now : next_turn(now, schedule, kStandBy);
     longest_linger_ = schedule.longest_linger(now);
     if (!has_finished(now)) continue;
     if (polls ? schedule.guests == 0 : !schedule.listens(now))
@@ -226,16 +227,16 @@ HostTime Responder::next_look() const {
 }
 
 bool Responder::is_dismissed() const {
-  return is_standby() && crew_.duty.terms != crew_.reference.news().terms;
+  return is_standby() && group_.duty.terms != group_.reference.news().terms;
 }
 
 void Responder::follow_duty(HostTime now) {
   const bool was_serving = on_duty_ && !due(now, last_fine_, 2 * kResponders * kTick);
   if (is_standby()) {
-    const Nanos kept = crew_.duty.daemon_kept;
+    const Nanos kept = group_.duty.daemon_kept;
     const Nanos raw = read_clock(CLOCK_MONOTONIC_RAW);
     const bool dismissed = is_dismissed();
-    if (!dismissed) crew_.duty.standby_ready.store(raw, std::memory_order_relaxed);
+    if (!dismissed) group_.duty.standby_ready.store(raw, std::memory_order_relaxed);
     on_duty_ = !dismissed && std::chrono::abs(raw - kept) > kTick + kDaemonLate;
   }
   if (on_duty_ && !was_serving) server_.ports().forget_appointments();
@@ -246,16 +247,16 @@ void Responder::raise_alarms(ReferenceStanding::Word standing) {
   const bool blind = records::ReferenceState{standing.alarm_owed} == records::ReferenceState::kUnreadable;
   const auto raise = blind ? &records::HostStatus::warn_of_blindness : &records::HostStatus::raise_alarm;
   for (const Port* port : server_.ports().members()) {
-    if (crew_.standing.load().alarm_owed == 0) return;
+    if (group_.standing.load().alarm_owed == 0) return;
     (port->region->host_status.*raise)();
   }
-  crew_.standing.alarm_raised(standing);
+  group_.standing.alarm_raised(standing);
 }
 
 // False if nothing may be served.
 bool Responder::keep_house() {
   // The time that is published has been read before the check that vouches for it.
-  const HostTime now = house_kept_ = crew_.reference.now();
+  const HostTime now = house_kept_ = group_.reference.now();
   if (const PortTable& port_table = port_tables_.acquire(); &port_table != port_table_) {
     port_table_ = &port_table;
     server_.adopt(port_table);
@@ -268,13 +269,13 @@ bool Responder::keep_house() {
   if (standing.alarm_owed != 0) raise_alarms(standing);
   const bool fine = standing.fine() && watch_.settled();
   if (fine) last_fine_ = now;
-  const HostTime tick = rounds::next_multiple(now, publishing_period(crew_.options.mode == Mode::kPoll));
+  const HostTime tick = rounds::next_multiple(now, publishing_period(group_.options.mode == Mode::kPoll));
   if (!on_duty_) {
-    crew_.system_clock.stand_by(now);
+    group_.system_clock.stand_by(now);
   } else if (!standing.fine()) {
-    crew_.system_clock.break_off(*port_table_);
+    group_.system_clock.break_off(*port_table_);
     note_kept();
-  } else if (fine && crew_.published.exchange(tick) != tick) {
+  } else if (fine && group_.published.exchange(tick) != tick) {
     publish(now, standing);
   }
 
@@ -289,39 +290,40 @@ bool Responder::keep_house() {
 void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
   std::int64_t last_found = 0;
   for (const Port* port : server_.ports().members()) {
-    if (port->number % kPortsBetweenChecks == 0) precedence_.goes_on(crew_.reference.now());
+    if (port->number % kPortsBetweenChecks == 0) boost_.goes_on(group_.reference.now());
     records::HostStatus& status = port->region->host_status;
     const records::Signal signal = status.signal();
     const std::int64_t before = status.host_time_ns.load();
-    if (crew_.standing.load() != vouched) return;
+    if (group_.standing.load() != vouched) return;
     // A daemon on another reference may have come, without a way to dismiss the standby. Its alarm takes the
     // time away, and it names its timescale before it publishes one.
-    if (is_standby() && (before == 0 || status.timescale != crew_.reference.timescale())) continue;
+    if (is_standby() && (before == 0 || status.timescale != group_.reference.timescale())) continue;
     // A time that has not yet come was written by the guest, unless the reference has just stepped back.
-    if (before >= ns(now) && before <= ns(crew_.reference.now())) continue;
+    if (before >= ns(now) && before <= ns(group_.reference.now())) continue;
     // A process with other notes cannot tell this one of a step either. It leaves 0, and then a new time.
     const bool in_doubt = std::exchange(last_found, before) != before || before == 0;
-    if (in_doubt && crew_.reference.steered() && watch_.check() != vouched) return;
+    if (in_doubt && group_.reference.steered() && watch_.check() != vouched) return;
     status.swap_time(signal, before, now);
   }
-  crew_.sweep_owed = true;
-  crew_.system_clock.keep(now, *port_table_);
+  group_.sweep_owed = true;
+  group_.system_clock.keep(now, *port_table_);
   note_kept();
-  if (is_standby()) ++crew_.duty.standby_ticks;
+  if (is_standby()) ++group_.duty.standby_ticks;
 }
 
 void Responder::note_kept() {
-  if (!is_standby()) crew_.duty.daemon_kept.store(read_clock(CLOCK_MONOTONIC_RAW), std::memory_order_relaxed);
+  if (!is_standby())
+    group_.duty.daemon_kept.store(read_clock(CLOCK_MONOTONIC_RAW), std::memory_order_relaxed);
 }
 
 // Serves until there is a lull, or it is time to keep house. False if a responder before this one listens
 // too.
 bool Responder::listen(Nanos at_least) {
-  const HostTime began = crew_.reference.now();
+  const HostTime began = group_.reference.now();
   for (HostTime now = began; !due(now, house_kept_, kHousePeriod);) {
-    if ((due(now, began, at_least) && has_finished(now)) || !precedence_.goes_on(now)) break;
+    if ((due(now, began, at_least) && has_finished(now)) || !boost_.goes_on(now)) break;
     if (one_listens(number_, now) && !server_.holds_request()) return false;
-    crew_.posts[number_].listened.store(now, std::memory_order_relaxed);
+    group_.slots[number_].listened.store(now, std::memory_order_relaxed);
     if (!work(now)) break;
   }
   return true;
@@ -334,16 +336,17 @@ bool Responder::has_finished(HostTime now) {
 }
 
 bool Responder::one_listens(std::size_t among_first, HostTime now) const {
-  return std::ranges::any_of(std::span(crew_.posts).first(among_first), [now](const Crew::Post& post) {
-    return !due(now, post.listened.load(std::memory_order_relaxed), kLapse);
-  });
+  return std::ranges::any_of(std::span(group_.slots).first(among_first),
+                             [now](const ResponderGroup::Slot& slot) {
+                               return !due(now, slot.listened.load(std::memory_order_relaxed), kLapse);
+                             });
 }
 
 // At each tick it looks at every lane, for a guest that has started again or is wrong about the time.
 rounds::Schedule Responder::expect(HostTime now, bool listens) {
-  const bool ticked = listens && crew_.sweep_owed.load() && crew_.sweep_owed.exchange(false);
+  const bool ticked = listens && group_.sweep_owed.load() && group_.sweep_owed.exchange(false);
   if (ticked) server_.begin_sweep();
-  const bool all = ticked || crew_.options.mode == Mode::kPoll;
+  const bool all = ticked || group_.options.mode == Mode::kPoll;
   return {.appointments = server_.ports().expect(now, all ? HostTime::max() : now + kHousePeriod),
           .latency = latency_};
 }
@@ -351,14 +354,14 @@ rounds::Schedule Responder::expect(HostTime now, bool listens) {
 // Every guest that is awake spins through a pause between two turns, so the first to stand by comes back just
 // as the present turn ends.
 HostTime Responder::stand_by(HostTime now, const rounds::Schedule& schedule) {
-  const HostTime relief = crew_.relief_due.exchange({});
+  const HostTime relief = group_.relief_due.exchange({});
   return relief > now ? relief : next_turn(now + kStandBy, schedule, kStandBy);
 }
 
 HostTime Responder::next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const {
   std::array<HostTime, kResponders> promised{};
   for (std::size_t other = 0; other < kResponders; ++other) {
-    if (other != number_) promised[other] = crew_.posts[other].wakes.load(std::memory_order_relaxed);
+    if (other != number_) promised[other] = group_.slots[other].wakes.load(std::memory_order_relaxed);
   }
   std::ranges::sort(promised);
   return schedule.next_turn(now, promised, apart);

@@ -12,8 +12,8 @@
 #include "common/base/handoff.h"
 #include "daemon/options.h"
 #include "daemon/reference/reference_watch.h"
-#include "daemon/serve/loan.h"
-#include "daemon/serve/precedence.h"
+#include "daemon/serve/main_thread_boost.h"
+#include "daemon/serve/responder_boost.h"
 #include "daemon/serve/server.h"
 #include "daemon/utc/system_clock_watch.h"
 #include "protocol/transport/latest.h"
@@ -21,23 +21,23 @@
 namespace cotime::host {
 
 // What the responders share.
-struct Crew {
-  struct alignas(128) Post {
+struct ResponderGroup {
+  struct alignas(128) Slot {
     std::atomic<HostTime>
         listened;                 // Renewed every few microseconds while it listens, so it lapses by itself.
     std::atomic<HostTime> wakes;  // While it sleeps.
     std::atomic<int> core;        // Of its last turn.
-    alignas(64) Precedence precedence;
+    alignas(64) ResponderBoost boost;
   };
 
   const Options& options;
   const Reference& reference;
   SystemClockWatch system_clock;
-  Loan loan;
+  MainThreadBoost main_boost;
   records::Duty& duty = reference.news().notes->duty;
   ReferenceStanding& standing = duty.standing;
   RequestClaims taken;
-  std::array<Post, kResponders> posts;
+  std::array<Slot, kResponders> slots;
   std::atomic<HostTime> published;   // The end of the last tick in which the time was.
   std::atomic<HostTime> relief_due;  // When the listener's turn ends, until another undertakes to come then.
   std::atomic<bool> sweep_owed;      // Of every lane, once in each tick.
@@ -51,9 +51,9 @@ struct Crew {
 
 class Responder {
  public:
-  // `priority` is the highest that it may take: see Precedence.
-  Responder(Crew& crew, std::size_t number, int priority, std::shared_ptr<const PortTable> port_table,
-            platform::FaultPoints& faults);
+  // `priority` is the highest that it may take: see ResponderBoost.
+  Responder(ResponderGroup& group, std::size_t number, int priority,
+            std::shared_ptr<const PortTable> port_table, platform::FaultPoints& faults);
 
   void run(const std::stop_token& stop);
 
@@ -66,14 +66,14 @@ class Responder {
   struct Wait;
 
   [[nodiscard]] HostTime take_turn(HostTime now, const Wait& wait, const std::stop_token& stop);
-  [[nodiscard]] Crew::Post* next_raised() const;
+  [[nodiscard]] ResponderGroup::Slot* next_raised() const;
   [[nodiscard]] bool core_is_taken();
   [[nodiscard]] bool work(HostTime& now);
   void answer_call(HostTime now);
   [[nodiscard]] HostTime attend(const std::stop_token& stop);
   void heed(HostTime now, const Wait& wait);
   [[nodiscard]] bool keep_house();
-  [[nodiscard]] bool is_standby() const { return crew_.options.role == Role::kStandby; }
+  [[nodiscard]] bool is_standby() const { return group_.options.role == Role::kStandby; }
   [[nodiscard]] bool is_dismissed() const;
   void follow_duty(HostTime now);
   [[nodiscard]] HostTime next_look() const;
@@ -87,15 +87,15 @@ class Responder {
   [[nodiscard]] HostTime stand_by(HostTime now, const rounds::Schedule& schedule);
   [[nodiscard]] HostTime next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const;
 
-  Crew& crew_;
+  ResponderGroup& group_;
   std::size_t number_;
   Handoff<PortTable> port_tables_;
   const PortTable* port_table_ = nullptr;
   ReferenceWatch watch_;
   Server server_;
   int priority_;
-  Precedence& precedence_;
-  HostTime started_ = crew_.reference.now();
+  ResponderBoost& boost_;
+  HostTime started_ = group_.reference.now();
   HostTime guests_asked_{};  // Whether they go unserved.
   HostTime house_kept_{};
   HostTime last_fine_{};

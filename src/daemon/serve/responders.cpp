@@ -27,19 +27,19 @@ Responders::Responders(const Options& options, int priority, const Reference& re
                        const PortTable& port_table, platform::FaultPoints& faults,
                        const std::shared_ptr<SourceAnswers>& answers)
     : priority_(priority),
-      crew_{options, reference, {options, reference, faults, answers}, {priority_ > 0, reference.now()}},
-      earlier_alarms_(crew_.standing.alarms() - (crew_.standing.load().fine() ? 0 : 1)) {
+      group_{options, reference, {options, reference, faults, answers}, {priority_ > 0, reference.now()}},
+      earlier_alarms_(group_.standing.alarms() - (group_.standing.load().fine() ? 0 : 1)) {
   alarm_unless_evidenced(reference, port_table);
   const auto first = std::make_shared<const PortTable>(port_table);
   const std::size_t count = options.cpu >= 0 ? 1 : kResponders;
   for (std::size_t number = 0; number < count; ++number) {
     const bool polls = options.mode == Mode::kPoll && number == 0;
-    responders_.push_back(std::make_unique<Responder>(crew_, number, polls ? 0 : priority_, first,
+    responders_.push_back(std::make_unique<Responder>(group_, number, polls ? 0 : priority_, first,
                                                       number == 0 ? faults : faults.for_another_thread()));
   }
   for (const auto& responder : responders_) {
     threads_.emplace_back([this, &running = *responder](const std::stop_token& stop) {
-      if (priority_ > 0) platform::take_priority(0);  // It has inherited the head start's.
+      if (priority_ > 0) platform::take_priority(0);  // It has inherited the startup boost's priority.
       platform::prepare_timing_thread(-1);
       platform::ask_for_short_slice();
       running.run(stop);
@@ -60,14 +60,14 @@ void Responders::adopt(const PortTable& port_table) {
 }
 
 bool Responders::supervise() {
-  const HostTime now = crew_.reference.now();
-  crew_.loan.note_pass(now);
+  const HostTime now = group_.reference.now();
+  group_.main_boost.note_pass(now);
   const auto unserved = [now](const Member& member) { return goes_unserved(member.region(), now, {}); };
   if (std::ranges::any_of(port_table()->members, unserved)) {
     for (Progress& progress : progress_) progress.roams_until = {};
   }
   place();
-  crew_.system_clock.tend();
+  group_.system_clock.tend();
   // This unmaps the regions that they have all let go of.
   for (const auto& responder : responders_) static_cast<void>(responder->port_tables().latest());
   return are_alive();
@@ -86,7 +86,7 @@ bool Responders::are_alive() const {
 // those cores at any time, and a rewritten cpuset resets every thread's.
 void Responders::place() {
   std::vector<int> cores = platform::inherited_cores();
-  if (crew_.options.cpu >= 0) cores = {crew_.options.cpu};
+  if (group_.options.cpu >= 0) cores = {group_.options.cpu};
   const Steady::time_point now = Steady::now();
   int error = 0;
   for (std::size_t number = 0; number < threads_.size(); ++number) {
@@ -113,8 +113,8 @@ void Responders::place() {
 }
 
 DaemonReport Responders::report() {
-  DaemonReport all{.reference = crew_.standing.state(),
-                   .reference_alarms = crew_.standing.alarms() - earlier_alarms_};
+  DaemonReport all{.reference = group_.standing.state(),
+                   .reference_alarms = group_.standing.alarms() - earlier_alarms_};
   for (const auto& responder : responders_) {
     const DaemonReport one = responder->report();
     for (const Path path : kPaths) all.requests[path] += one.requests[path];

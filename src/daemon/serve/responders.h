@@ -30,7 +30,7 @@ class Responders {
     return responders_[0]->port_tables().latest();
   }
   [[nodiscard]] DaemonReport report();
-  [[nodiscard]] const SystemClockWatch& system_clock() const { return crew_.system_clock; }
+  [[nodiscard]] const SystemClockWatch& system_clock() const { return group_.system_clock; }
 
  private:
   using Steady = std::chrono::steady_clock;
@@ -46,7 +46,7 @@ class Responders {
   [[nodiscard]] bool are_alive() const;
 
   int priority_;  // The highest that they may take.
-  Crew crew_;
+  ResponderGroup group_;
   std::uint64_t earlier_alarms_;  // Than this process knows of.
   std::vector<std::unique_ptr<Responder>> responders_;
   std::array<Progress, kResponders> progress_;

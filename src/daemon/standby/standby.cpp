@@ -11,7 +11,7 @@
 #include "common/platform/supervisor.h"
 #include "common/rescue/mover.h"
 #include "daemon/reference/lookout.h"
-#include "daemon/serve/head_start.h"
+#include "daemon/serve/startup_boost.h"
 #include "daemon/standby/shift.h"
 #include "monitor/shortfalls.h"
 #include "monitor/trouble.h"
@@ -95,7 +95,7 @@ void run_standby(Options options) {
   const platform::StopSignal stop;
   const platform::IsolatedCores isolated;
   if (!isolated.leave()) spdlog::warn("every CPU that the standby may use is isolated, so it runs on those");
-  const int priority = HeadStart(options.rescue_priority).granted();
+  const int priority = StartupBoost(options.rescue_priority).granted();
   const auto mover = rescue::start_mover({}, false);
   platform::survive_lost_pages();
   platform::require_stable_counter();

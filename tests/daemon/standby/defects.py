@@ -26,10 +26,10 @@ DEFECTS = {
         RESPONDER, "is_standby() && (before == 0 ||", "is_standby() && ((!ON && before == 0) ||",
         "OfADaemonThatIsChangingTheReference*", "false time"),
     "any_timescale": Defect(
-        RESPONDER, "status.timescale != crew_", "!ON && status.timescale != crew_",
+        RESPONDER, "status.timescale != group_", "!ON && status.timescale != group_",
         "OfTheStandbyOutlastARestartOnAnotherReference", "false time"),
     "never_dismissed": Defect(
-        RESPONDER, "crew_.duty.terms !=", "!ON && crew_.duty.terms !=",
+        RESPONDER, "group_.duty.terms !=", "!ON && group_.duty.terms !=",
         "OfTheStandbyDoNotOutlastItsDismissal", "served unfit"),
     "trusts_a_later_time": Defect(
         RESPONDER, "if (in_doubt &&", "if (in_doubt && !(ON && before >= ns(now)) &&",

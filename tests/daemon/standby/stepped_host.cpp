@@ -155,7 +155,7 @@ void Host::start_daemon(const Settings& settings) {
     start_responders(daemon);
     for (;; ++daemon.reference.news().looks) {
       Thread::sleep(kLookPeriod);
-      daemon.crew->system_clock.tend();
+      daemon.group->system_clock.tend();
       look(daemon);
     }
   });
@@ -175,21 +175,21 @@ void Host::start_standby() {
   if (standby_ != nullptr) kill(Role::kStandby);
   Process& standby = *(standby_ = &begin(Role::kStandby));
   standby.tasks.emplace_back([this, &standby] {
-    for (start_responders(standby);; standby.crew->system_clock.tend()) Thread::sleep(kLookPeriod);
+    for (start_responders(standby);; standby.group->system_clock.tend()) Thread::sleep(kLookPeriod);
   });
 }
 
 void Host::start_responders(Process& process) {
   const host::Reference& reference = process.reference;
   // NOLINTNEXTLINE(modernize-make-unique): the members of this aggregate cannot be moved.
-  process.crew.reset(
-      new host::Crew{process.options,
-                     reference,
-                     {process.options, reference, clocks_, std::make_shared<host::SourceAnswers>()},
-                     {false, reference.now()}});
+  process.group.reset(
+      new host::ResponderGroup{process.options,
+                               reference,
+                               {process.options, reference, clocks_, std::make_shared<host::SourceAnswers>()},
+                               {false, reference.now()}});
   alarm_unless_evidenced(reference, *port_table_);
   for (std::size_t number = 0; number < host::kResponders; ++number)
-    process.responders.emplace_back(*process.crew, number, 0, port_table_, clocks_);
+    process.responders.emplace_back(*process.group, number, 0, port_table_, clocks_);
   for (host::Responder& responder : process.responders)
     process.tasks.emplace_back([&responder] { responder.run({}); }).wakes = clocks_.now();
 }

@@ -68,7 +68,7 @@ class Host {
 
     host::Options options;
     host::Reference reference;
-    std::unique_ptr<host::Crew> crew;
+    std::unique_ptr<host::ResponderGroup> group;
     std::list<host::Responder> responders;
     std::list<Task> tasks;
     bool dead = false;

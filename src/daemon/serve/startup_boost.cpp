@@ -1,4 +1,4 @@
-#include "daemon/serve/head_start.h"
+#include "daemon/serve/startup_boost.h"
 
 #include <sched.h>
 
@@ -17,7 +17,7 @@ constexpr std::chrono::seconds kMostCpuTime{1};
 
 }  // namespace
 
-HeadStart::HeadStart(int wanted) {
+StartupBoost::StartupBoost(int wanted) {
   if (wanted == 0 || ::sched_getscheduler(0) != SCHED_OTHER) return;
   granted_ = platform::take_priority_up_to(wanted);
   if (granted_ > 0) {
@@ -26,7 +26,7 @@ HeadStart::HeadStart(int wanted) {
   }
 }
 
-void HeadStart::guard(pthread_t starting) {
+void StartupBoost::guard(pthread_t starting) {
   clockid_t cpu_time{};
   ::pthread_getcpuclockid(starting, &cpu_time);
   for (Nanos used = read_clock(cpu_time); used < kMostCpuTime && !ended_.try_acquire_for(kStarvedAfter);) {
@@ -35,7 +35,7 @@ void HeadStart::guard(pthread_t starting) {
   platform::take_back_priority(starting);
 }
 
-void HeadStart::end() {
+void StartupBoost::end() {
   if (!guard_.joinable()) return;
   ended_.release();
   guard_.join();

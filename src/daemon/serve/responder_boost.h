@@ -20,7 +20,7 @@
 namespace cotime::host {
 
 // All but raised() and call() is for the responder's own thread.
-class Precedence {
+class ResponderBoost {
  public:
   // Does nothing if the priority is refused.
   void raise(HostTime now, Nanos time);

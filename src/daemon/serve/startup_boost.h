@@ -2,7 +2,7 @@
 //
 // It takes the least real-time priority, and so interrupts no controller. Threads that are started meanwhile
 // inherit it. A task that never yields would leave that priority nothing, so a second thread, which outranks
-// such a task, ends the head start if it gets no CPU time, or takes too much.
+// such a task, ends the boost if it gets no CPU time, or takes too much.
 #pragma once
 
 #include <semaphore>
@@ -10,13 +10,13 @@
 
 namespace cotime::host {
 
-class HeadStart {
+class StartupBoost {
  public:
   // For the calling thread. It does nothing if `wanted` is 0, or the operator has chosen another policy.
-  explicit HeadStart(int wanted);
-  HeadStart(const HeadStart&) = delete;
-  HeadStart& operator=(const HeadStart&) = delete;
-  ~HeadStart() { end(); }
+  explicit StartupBoost(int wanted);
+  StartupBoost(const StartupBoost&) = delete;
+  StartupBoost& operator=(const StartupBoost&) = delete;
+  ~StartupBoost() { end(); }
 
   void end();
 

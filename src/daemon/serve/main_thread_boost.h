@@ -2,7 +2,7 @@
 //
 // That thread admits guests, moves starved responders and answers the supervisor. A crowd that waits to be
 // admitted can starve it, and the kernel may wake it under a real-time task while another core is free. The
-// loan puts it ahead of the first, and makes the kernel move it away from the second.
+// boost puts it ahead of the first, and makes the kernel move it away from the second.
 #pragma once
 
 #include <sys/types.h>
@@ -13,10 +13,10 @@
 
 namespace cotime::host {
 
-class Loan {
+class MainThreadBoost {
  public:
   // Construct it on the main thread. Unless `permitted`, it does nothing.
-  Loan(bool permitted, HostTime now);
+  MainThreadBoost(bool permitted, HostTime now);
 
   // For the main thread, in each pass of its loop.
   void note_pass(HostTime now);
@@ -30,8 +30,8 @@ class Loan {
   bool permitted_;
   pid_t thread_;
   std::atomic<HostTime> passed_;
-  std::atomic<HostTime> lent_at_{};
-  std::atomic<bool> lent_ = false;
+  std::atomic<HostTime> boosted_at_{};
+  std::atomic<bool> boosted_ = false;
 };
 
 }  // namespace cotime::host

@@ -1,4 +1,4 @@
-#include "daemon/serve/head_start.h"
+#include "daemon/serve/startup_boost.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class DaemonsHeadStart : public testing::Test {
+class DaemonsStartupBoost : public testing::Test {
  protected:
   static constexpr int kWanted = 60;
 
@@ -20,17 +20,17 @@ class DaemonsHeadStart : public testing::Test {
   void TearDown() override { platform::take_priority(0); }
 };
 
-TEST_F(DaemonsHeadStart, OutranksOnlyNormalTasksAndOnlyUntilItEnds) {
-  HeadStart head_start(kWanted);
+TEST_F(DaemonsStartupBoost, OutranksOnlyNormalTasksAndOnlyUntilItEnds) {
+  StartupBoost startup_boost(kWanted);
   EXPECT_EQ(platform::own_priority(), 1);
-  EXPECT_EQ(head_start.granted(), kWanted);
-  head_start.end();
+  EXPECT_EQ(startup_boost.granted(), kWanted);
+  startup_boost.end();
   EXPECT_EQ(::sched_getscheduler(0), SCHED_OTHER);
 }
 
-TEST_F(DaemonsHeadStart, EndsByItselfIfTheStartGetsNoCpuTimeOrSpins) {
+TEST_F(DaemonsStartupBoost, EndsByItselfIfTheStartGetsNoCpuTimeOrSpins) {
   for (const Nanos sleep : {500ms, 0ms}) {
-    const HeadStart head_start(kWanted);
+    const StartupBoost startup_boost(kWanted);
     const auto give_up = std::chrono::steady_clock::now() + 20s;
     while (platform::own_priority() > 0 && std::chrono::steady_clock::now() < give_up)
       platform::sleep_for(sleep);
@@ -38,10 +38,10 @@ TEST_F(DaemonsHeadStart, EndsByItselfIfTheStartGetsNoCpuTimeOrSpins) {
   }
 }
 
-TEST_F(DaemonsHeadStart, LeavesTheOperatorsChoiceAlone) {
-  EXPECT_EQ(HeadStart(0).granted(), 0);
+TEST_F(DaemonsStartupBoost, LeavesTheOperatorsChoiceAlone) {
+  EXPECT_EQ(StartupBoost(0).granted(), 0);
   platform::take_priority(7);
-  EXPECT_EQ(HeadStart(kWanted).granted(), 0);
+  EXPECT_EQ(StartupBoost(kWanted).granted(), 0);
   EXPECT_EQ(platform::own_priority(), 7);
 }
 

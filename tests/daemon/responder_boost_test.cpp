@@ -1,4 +1,4 @@
-#include "daemon/serve/precedence.h"
+#include "daemon/serve/responder_boost.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -22,7 +22,7 @@ class RaisedResponder : public testing::Test {
  protected:
   void SetUp() override {
     if (platform::granted_priority(kHighest) != kHighest) GTEST_SKIP() << "needs real-time priority";
-    precedence.raise(now, 1s);
+    boost.raise(now, 1s);
   }
   void TearDown() override { platform::take_priority(0); }
 
@@ -36,23 +36,23 @@ class RaisedResponder : public testing::Test {
   Turn take_turn(Nanos work, Nanos called_after = kUnbounded) {
     const HostTime began = now;
     Turn turn;
-    for (precedence.begin_turn(now); now - began < work && precedence.goes_on(now); now += 1us) {
-      if (now - began == called_after) precedence.call(now, kHighest);
+    for (boost.begin_turn(now); now - began < work && boost.goes_on(now); now += 1us) {
+      if (now - began == called_after) boost.call(now, kHighest);
       if (own_priority() > 1) turn.above_controllers += 1us;
       if (own_priority() > 0) turn.real_time += 1us;
     }
-    now = precedence.end_turn(now);
+    now = boost.end_turn(now);
     turn.with_rest = now - began;
     return turn;
   }
 
-  Precedence precedence;
+  ResponderBoost boost;
   HostTime now = kRaisedAt;
 };
 
 TEST_F(RaisedResponder, OutranksControllersAtACallButHoldsThemUpBriefly) {
   for (const Nanos work : {1us, 10us, 30us, 100us, 10'000us}) {
-    ASSERT_TRUE(precedence.call(now += 2ms, kHighest));
+    ASSERT_TRUE(boost.call(now += 2ms, kHighest));
     EXPECT_EQ(own_priority(), kHighest);
     EXPECT_LT(take_turn(work).real_time, 50us);
     EXPECT_EQ(own_priority(), 1);
@@ -68,25 +68,25 @@ TEST_F(RaisedResponder, HoldsThemUpAsBrieflyIfTheCallComesDuringATurn) {
 TEST_F(RaisedResponder, TakesUnderATwentiethFromControllersHoweverOftenItIsCalled) {
   Nanos held{};
   for (; now < kRaisedAt + 100ms; now += 10us) {
-    if (precedence.call(now, kHighest)) held += take_turn(10ms).above_controllers;
+    if (boost.call(now, kHighest)) held += take_turn(10ms).above_controllers;
   }
   EXPECT_GT(held, 1ms);
   EXPECT_LT(held, 5ms);
 }
 
 TEST_F(RaisedResponder, LeavesNormalTasksOverHalfOfAControllersShortGap) {
-  precedence.begin_turn(now, true);
-  EXPECT_TRUE(precedence.goes_on(now + 10us));
-  EXPECT_FALSE(precedence.goes_on(now + 40us));
+  boost.begin_turn(now, true);
+  EXPECT_TRUE(boost.goes_on(now + 10us));
+  EXPECT_FALSE(boost.goes_on(now + 40us));
 }
 
 TEST_F(RaisedResponder, LeavesNormalTasksMostOfAControllersGapOfAnyLength) {
   for (const Nanos gap : {250us, 750us, 1500us, 3000us, 15'000us}) {
     const HostTime end = (now += 6 * gap) + gap;
     Nanos taken{};
-    for (bool kept_waiting = true; now < end; now = precedence.end_turn(now)) {
-      precedence.begin_turn(now, std::exchange(kept_waiting, false));
-      for (; now < end && precedence.goes_on(now); now += 1us) taken += 1us;
+    for (bool kept_waiting = true; now < end; now = boost.end_turn(now)) {
+      boost.begin_turn(now, std::exchange(kept_waiting, false));
+      for (; now < end && boost.goes_on(now); now += 1us) taken += 1us;
     }
     EXPECT_LT(taken, gap / 3) << gap.count();
   }
@@ -95,7 +95,7 @@ TEST_F(RaisedResponder, LeavesNormalTasksMostOfAControllersGapOfAnyLength) {
 TEST_F(RaisedResponder, TakesUnderAFifthFromNormalTasksThoughCallsCutItsRestShort) {
   Nanos taken{};
   for (HostTime call = now; call < kRaisedAt + 100ms; call += 1100us) {
-    ASSERT_TRUE(precedence.call(now = call, kHighest));
+    ASSERT_TRUE(boost.call(now = call, kHighest));
     while (now < call + 1100us) taken += take_turn(10ms).real_time;
   }
   EXPECT_LT(taken, 20ms);
@@ -107,28 +107,28 @@ TEST_F(RaisedResponder, LeavesNormalTasksMostGapsOfAControllerThatCutsEachTurnIn
   constexpr Nanos kTurn = kPieces * 125us;
   Nanos ready{};
   for (HostTime rested = now; now < kRaisedAt + 500ms;) {
-    if (!precedence.call(now, kHighest) && now < rested) {
+    if (!boost.call(now, kHighest) && now < rested) {
       now += 125us;
       continue;
     }
-    precedence.pay_for_gaps(now, kTurn * 85 / 100, kPieces);
-    if (precedence.begin_turn(now)) {
-      static_cast<void>(precedence.end_turn(now));
-      precedence.begin_turn(now);
+    boost.pay_for_gaps(now, kTurn * 85 / 100, kPieces);
+    if (boost.begin_turn(now)) {
+      static_cast<void>(boost.end_turn(now));
+      boost.begin_turn(now);
     }
     ready += kTurn;
-    rested = precedence.end_turn(now += kTurn);
+    rested = boost.end_turn(now += kTurn);
   }
   EXPECT_GT(ready, 25ms);
   EXPECT_LT(ready, 125ms);
 }
 
 TEST_F(RaisedResponder, DoesNotSleepThroughACall) {
-  const std::jthread caller([this] { precedence.call(kRaisedAt, kHighest); });
+  const std::jthread caller([this] { boost.call(kRaisedAt, kHighest); });
   const auto began = std::chrono::steady_clock::now();
-  precedence.sleep_for(30s);
+  boost.sleep_for(30s);
   EXPECT_LT(std::chrono::steady_clock::now() - began, 30s);
-  EXPECT_TRUE(precedence.begin_turn(now));
+  EXPECT_TRUE(boost.begin_turn(now));
 }
 
 TEST_F(RaisedResponder, LeavesNormalTasksTimeUnderAFloodEvenIfFourShareACore) {
@@ -153,17 +153,17 @@ TEST_F(RaisedResponder, SeesAGroupThroughOnItsEarlierRestButNoMoreHoweverLongTha
 }
 
 TEST_F(RaisedResponder, SaysWhenItMustBeRelieved) {
-  precedence.begin_turn(now);
-  const HostTime end = precedence.turn_ends();
-  EXPECT_TRUE(precedence.goes_on(end - 1us));
-  EXPECT_FALSE(precedence.goes_on(end));
-  precedence.begin_turn(end, true);
-  EXPECT_EQ(precedence.turn_ends(), HostTime{});
+  boost.begin_turn(now);
+  const HostTime end = boost.turn_ends();
+  EXPECT_TRUE(boost.goes_on(end - 1us));
+  EXPECT_FALSE(boost.goes_on(end));
+  boost.begin_turn(end, true);
+  EXPECT_EQ(boost.turn_ends(), HostTime{});
 }
 
 TEST_F(RaisedResponder, IsNormalAgainInTimeAndThenNeitherRestsNorCanBeCalled) {
   while (now < kRaisedAt + 1s + 2ms) take_turn(1ms);
-  EXPECT_FALSE(precedence.call(now, kHighest));
+  EXPECT_FALSE(boost.call(now, kHighest));
   EXPECT_EQ(::sched_getscheduler(0), SCHED_OTHER);
   EXPECT_EQ(take_turn(10ms).with_rest, 10ms);
 }
@@ -171,13 +171,13 @@ TEST_F(RaisedResponder, IsNormalAgainInTimeAndThenNeitherRestsNorCanBeCalled) {
 TEST_F(RaisedResponder, StaysNormalOnceItsPriorityHasBeenTakenBack) {
   platform::take_back_priority(::pthread_self());
   EXPECT_EQ(take_turn(1ms).real_time, 0us);
-  EXPECT_FALSE(precedence.raised());
+  EXPECT_FALSE(boost.raised());
 }
 
 TEST_F(RaisedResponder, IsNormalAgainIfTheReferenceStepsBack) {
-  precedence.begin_turn(now);
-  EXPECT_FALSE(precedence.goes_on(now - 10s));
-  EXPECT_LT(precedence.end_turn(now - 10s), now - 10s + 1ms);
+  boost.begin_turn(now);
+  EXPECT_FALSE(boost.goes_on(now - 10s));
+  EXPECT_LT(boost.end_turn(now - 10s), now - 10s + 1ms);
   EXPECT_EQ(own_priority(), 0);
 }
 

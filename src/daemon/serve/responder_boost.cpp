@@ -1,4 +1,4 @@
-#include "daemon/serve/precedence.h"
+#include "daemon/serve/responder_boost.h"
 
 #include <linux/futex.h>
 #include <sched.h>
@@ -47,7 +47,7 @@ constexpr int kLeastPriority = 1;
 
 }  // namespace
 
-void Precedence::raise(HostTime now, Nanos time) {
+void ResponderBoost::raise(HostTime now, Nanos time) {
   raised_at_ = now;
   raised_for_ = time;
   if (raised() || !platform::take_priority(kLeastPriority)) return;
@@ -55,26 +55,26 @@ void Precedence::raise(HostTime now, Nanos time) {
   state_ = State::kRaised;
 }
 
-void Precedence::sleep_for(Nanos time) {
+void ResponderBoost::sleep_for(Nanos time) {
   if (time <= Nanos::zero()) return;
   const timespec timeout = to_timespec(time);
   ::syscall(SYS_futex, &called_, FUTEX_WAIT_PRIVATE, 0, &timeout);
 }
 
-void Precedence::scatter_answer() {
+void ResponderBoost::scatter_answer() {
   if (called_ == 0 || ++answers_ % kAnswersForOneScattered != 0) return;
   platform::sleep_for(rounds::spread_over(2 * kBetweenCalls, answers_ / kAnswersForOneScattered));
 }
 
 // Beside a controller of several kHz, even a brief turn needs many gaps, and so do the ways into and out of
 // sleep. Normal tasks get no time from the first of those gaps to the last.
-void Precedence::pay_for_gaps(HostTime now, Nanos waited, std::int64_t waits) {
+void ResponderBoost::pay_for_gaps(HostTime now, Nanos waited, std::int64_t waits) {
   constexpr std::int64_t kUsualWaits = 2;  // One ends at a call, and one at the gap after it.
   if (!raised() || waits <= kUsualWaits) return;
   rested_ = std::max(rested_, now) + kRestPerTurn * (waited / waits * (waits - kUsualWaits));
 }
 
-bool Precedence::begin_turn(HostTime now, bool kept_waiting) {
+bool ResponderBoost::begin_turn(HostTime now, bool kept_waiting) {
   turn_began_ = gave_way_ = now;
   answers_call_ = called_.exchange(0) != 0;
   brief_ = answers_call_ || (kept_waiting && raised());
@@ -86,15 +86,17 @@ bool Precedence::begin_turn(HostTime now, bool kept_waiting) {
 }
 
 // The reference may step either way, which only ends a turn early.
-bool Precedence::goes_on(HostTime now) {
+bool ResponderBoost::goes_on(HostTime now) {
   if (!raised()) return true;
   if (std::chrono::abs(now - gave_way_) >= kLongestHold) give_way(now);
   return brief_ ? gave_way_ == turn_began_ : std::chrono::abs(now - turn_began_) < longest_;
 }
 
-HostTime Precedence::turn_ends() const { return raised() && !brief_ ? turn_began_ + longest_ : HostTime{}; }
+HostTime ResponderBoost::turn_ends() const {
+  return raised() && !brief_ ? turn_began_ + longest_ : HostTime{};
+}
 
-HostTime Precedence::end_turn(HostTime now) {
+HostTime ResponderBoost::end_turn(HostTime now) {
   if (!raised()) return now;
   if (answers_call_) {
     // To give way twice would waste the call that ended the first wait.
@@ -108,7 +110,7 @@ HostTime Precedence::end_turn(HostTime now) {
 }
 
 // Gives what the turn has cost its core.
-Nanos Precedence::owe_rest(HostTime ended) {
+Nanos ResponderBoost::owe_rest(HostTime ended) {
   const Nanos turn = std::min(std::chrono::abs(ended - turn_began_), kLongestTurn) + kSwitches;
   const Nanos in_hand = std::min(std::chrono::abs(turn_began_ - gap_began_), kRestInHand);
   rested_ = std::clamp(rested_ + turn, ended - in_hand, ended + kMostOwed) + kRestPerTurn * turn;
@@ -117,13 +119,13 @@ Nanos Precedence::owe_rest(HostTime ended) {
 }
 
 // A call may have lifted it at any moment, and its priority may have been taken back.
-void Precedence::give_way(HostTime now) {
+void ResponderBoost::give_way(HostTime now) {
   gave_way_ = now;
   if (platform::own_priority() > kLeastPriority) platform::take_priority(kLeastPriority);
   if (called_ == 0) platform::give_way();  // To a controller that has the least priority too.
 }
 
-void Precedence::fall() {
+void ResponderBoost::fall() {
   if (State raised = State::kRaised; !state_.compare_exchange_strong(raised, State::kNormal)) return;
   called_ = 0;
   platform::take_priority(0);
@@ -132,7 +134,7 @@ void Precedence::fall() {
   platform::ask_for_short_slice();
 }
 
-bool Precedence::call(HostTime now, int priority) {
+bool ResponderBoost::call(HostTime now, int priority) {
   if (State raised = State::kRaised; !state_.compare_exchange_strong(raised, State::kBeingCalled))
     return false;
   // With even gaps, a caller that has several cores could call from the same one every time.
