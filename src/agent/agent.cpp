@@ -38,7 +38,7 @@ namespace {
 using namespace std::chrono_literals;
 using nlohmann::json;
 
-constexpr Nanos kGlance = 10ms;
+constexpr Nanos kShortestPoll = 10ms;
 
 constexpr Nanos kWaitForARound = 1500ms;
 
@@ -91,10 +91,10 @@ clock::Sources sources_of(const Options& options, const Link& link, bool follows
 template <class Wanted>
 std::optional<records::GuestReport> await_report(TimingLoop& loop, const std::atomic<bool>& ending,
                                                  Wanted wanted) {
-  for (Nanos waited{}; waited < kWaitForARound; waited += kGlance) {
+  for (Nanos waited{}; waited < kWaitForARound; waited += kShortestPoll) {
     if (const records::GuestReport report = loop.report(); wanted(report)) return report;
     if (ending) break;
-    platform::sleep_for(kGlance);
+    platform::sleep_for(kShortestPoll);
   }
   return std::nullopt;
 }
@@ -206,7 +206,7 @@ class Agent {
     for (const Countdown look{period()};;) {
       const Nanos left = look.left();
       Nanos rest = left;
-      for (const auto& service : services_) rest = std::min(rest, std::max(service->period(), kGlance));
+      for (const auto& service : services_) rest = std::min(rest, std::max(service->period(), kShortestPoll));
       pulse.beat(rest);
       if (stop.wait(rest, loop_.doorbell().descriptor())) return false;
       if (const bool rung = loop_.doorbell().silence(); rung || rest == left) {
@@ -287,9 +287,9 @@ class Agent {
       period = std::min(period, silence_.look(report, published));
     }
     // Most handles follow a lost page at once, and no time is known to be good until that has been seen.
-    patience_ = writer_.has_stragglers() ? std::min(2 * patience_, kIdlePeriod) : kGlance;
+    patience_ = writer_.has_stragglers() ? std::min(2 * patience_, kIdlePeriod) : kShortestPoll;
     if (writer_.has_stragglers()) period = std::min(period, patience_);
-    return std::max(period, kGlance);
+    return std::max(period, kShortestPoll);
   }
 
   Options options_;
@@ -316,7 +316,7 @@ class Agent {
   monitor::Trouble control_trouble_{Shortfall::kControlSocket};
   monitor::Trouble page_trouble_;
   SilenceWatch silence_;
-  Nanos patience_ = kGlance;
+  Nanos patience_ = kShortestPoll;
   std::uint64_t lost_pages_ = 0;
 };
 

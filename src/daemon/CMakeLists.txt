@@ -6,7 +6,7 @@ cotime_library(host cotime_clock cotime_library cotime_events cotime_platform co
                cotime_vm Boost::headers PkgConfig::PROMETHEUS spdlog::spdlog Threads::Threads ZLIB::ZLIB)
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 target_sources(cotime_host PRIVATE ${sources})
-cotime_unity(cotime_host EXCEPT reference/lookout.cpp reference/reference.cpp serve/responder.cpp
+cotime_unity(cotime_host EXCEPT reference/reference.cpp reference/reference_monitor.cpp serve/responder.cpp
                                 serve/responders.cpp serve/server.cpp utc/system_clock_model.cpp)
 
 add_executable(cotime-host main.cpp)

@@ -21,7 +21,7 @@
 #include "daemon/calibration_replica.h"
 #include "daemon/event_log.h"
 #include "daemon/metrics/metrics.h"
-#include "daemon/reference/lookout.h"
+#include "daemon/reference/reference_monitor.h"
 #include "daemon/reference/sleep_hook.h"
 #include "daemon/serve/crowd.h"
 #include "daemon/serve/responders.h"
@@ -127,8 +127,8 @@ void run_daemon(const Options& options) {
       .cores_to_spin_on =
           rounds::cores_to_spin_on(platform::inherited_cores().size(), startup_boost.granted() > 0),
       .may_change_epoch = static_cast<std::uint8_t>(options.may_change_epoch)};
-  Lookout lookout(options, reference, info.host_id);
-  lookout.look(info, folder.port_table());
+  ReferenceMonitor reference_monitor(options, reference, info.host_id);
+  reference_monitor.look(info, folder.port_table());
   folder.note_reference(info.timescale, reference.code());
 
   // Time is served first: after a crash, the guests' bounds are growing.
@@ -163,7 +163,8 @@ void run_daemon(const Options& options) {
   const auto period = [&info, longest = platform::supervisor_period().value_or(kTickPeriod)] {
     return std::min(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod, longest);
   };
-  for (Nanos due = read_clock(CLOCK_MONOTONIC) + period(); !lookout.wait(stop, due, folder.changes());) {
+  for (Nanos due = read_clock(CLOCK_MONOTONIC) + period();
+       !reference_monitor.wait(stop, due, folder.changes());) {
     const std::uint64_t admissions = folder.admissions();
     if (follow_folder(folder, responders, folder_trouble)) {
       briefer.follow(folder);
@@ -172,8 +173,8 @@ void run_daemon(const Options& options) {
     if (folder_trouble.stands()) require_no_rival(options.regions);
     orphans.follow(views_of(*responders.port_table()), folder.refused(), folder.stranded());
     // A tick visits every region, which a guest that comes or goes need not wait for, nor cause.
-    if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !lookout.stirred()) {
-      lookout.welcome(responders.port_table()->admitted_after(admissions));
+    if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !reference_monitor.stirred()) {
+      reference_monitor.tell_newcomers(responders.port_table()->admitted_after(admissions));
       announce(*responders.port_table(), info, reference.now(), admissions);
       continue;
     }
@@ -182,8 +183,8 @@ void run_daemon(const Options& options) {
     const ReferenceState state = responders.report().reference;
     if (info.reference != state) log_reference(state);
     info.reference = state;
-    lookout.hear(*answers);
-    lookout.look(info, *responders.port_table(), folder.only_guests_changed());
+    reference_monitor.hear(*answers);
+    reference_monitor.look(info, *responders.port_table(), folder.only_guests_changed());
     briefer.tick();
     folder.note_reference(info.timescale, reference.code());
     for (const auto& service : services) service->tick();

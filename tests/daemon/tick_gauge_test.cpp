@@ -19,7 +19,7 @@ struct ScriptedRawClock {
   }
 
   // The two reads of the TSC are 30 ns apart.
-  TscSighting sight(std::uint64_t ms, Nanos step = {}) {
+  TscSample sample(std::uint64_t ms, Nanos step = {}) {
     const std::uint64_t ticks = (std::uint64_t{1} << 55) + ms * khz;
     const std::uint64_t width = khz * 30 / 1'000'000;
     const std::uint64_t before = ticks - random() % width;
@@ -37,9 +37,9 @@ struct ScriptedRawClock {
 TEST(TickGauge, StatesTheKernelsRatioWithinASecondAndNothingBefore) {
   for (std::uint64_t khz = 800'000; khz < 6'000'000; khz += 1'237) {
     ScriptedRawClock clock(khz);
-    TickGauge gauge(clock.sight(0));
+    TickGauge gauge(clock.sample(0));
     for (const std::uint64_t ms : {8ULL, 258ULL, 1'258ULL, 400 * 86'400'000ULL}) {
-      const records::TickLength tick = gauge.note(clock.sight(ms), true);
+      const records::TickLength tick = gauge.note(clock.sample(ms), true);
       ASSERT_TRUE(tick.ns() == clock.tick_ns() || (ms < 1000 && tick.multiplier == 0)) << khz;
     }
   }
@@ -48,10 +48,10 @@ TEST(TickGauge, StatesTheKernelsRatioWithinASecondAndNothingBefore) {
 TEST(TickGauge, BeginsAgainAfterATroubleOrARatioThatTheKernelCannotHave) {
   for (const bool steady : {false, true}) {
     ScriptedRawClock clock(2'500'000);
-    TickGauge gauge(clock.sight(0));
+    TickGauge gauge(clock.sample(0));
     const Nanos step{steady ? 700 : 0};  // Half-way to the next ratio.
-    EXPECT_EQ(gauge.note(clock.sight(10'000, step), steady).multiplier, 0);
-    EXPECT_EQ(gauge.note(clock.sight(11'000, step), true).ns(), clock.tick_ns());
+    EXPECT_EQ(gauge.note(clock.sample(10'000, step), steady).multiplier, 0);
+    EXPECT_EQ(gauge.note(clock.sample(11'000, step), true).ns(), clock.tick_ns());
   }
 }
 

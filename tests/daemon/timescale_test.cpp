@@ -8,14 +8,14 @@ namespace {
 // The ordinal of the step that ends the timescale, or 0 if none of five does.
 int ended_by_steps_of(Nanos step, Nanos apart) {
   constexpr Nanos kLook = std::chrono::milliseconds{100};
-  TimescaleRecord sighting{.before = kLook, .reference = HostTime{std::chrono::hours{1}}, .after = kLook};
-  Continuity continuity(sighting, 1);
+  TimescaleRecord sample{.before = kLook, .reference = HostTime{std::chrono::hours{1}}, .after = kLook};
+  Continuity continuity(sample, 1);
   for (int steps = 1; steps <= 5; ++steps) {
-    sighting.reference += step;
+    sample.reference += step;
     for (Nanos since{}; since < apart; since += kLook) {
-      sighting.before = sighting.after += kLook;
-      sighting.reference += kLook;
-      if (!continuity.goes_on_at(sighting)) return steps;
+      sample.before = sample.after += kLook;
+      sample.reference += kLook;
+      if (!continuity.goes_on_at(sample)) return steps;
     }
   }
   return 0;

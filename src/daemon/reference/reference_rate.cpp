@@ -16,7 +16,7 @@ constexpr Nanos kLastingRate = std::chrono::minutes{1};
 constexpr double kMostCorrectionPpm = 250;  // No sound oscillator needs more.
 constexpr double kRoundingPpm = 0.5;        // An unsteered clock of the kernel is nearer to the raw one.
 
-ReferenceRate::Measured rate_between(const ReferenceRate::Sighting& from, const ReferenceRate::Sighting& to) {
+ReferenceRate::Measured rate_between(const ReferenceRate::Sample& from, const ReferenceRate::Sample& to) {
   const double least = real(to.before - from.after) - 2 * kResolutionNs;
   const double most = real(to.after - from.before) + 2 * kResolutionNs;
   const double advance = real(to.reference - from.reference);
@@ -38,10 +38,10 @@ Nanos ReferenceRate::probation(double declared_ppm) const {
   return looks_lasting && slew_ppm_ == 0 ? kLastingRate : std::max(left_ - usual_since_, kLastingRate);
 }
 
-void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool troubled, double lasting_ppm) {
-  const Nanos now = sighting.after;
-  present_ = rate_between(base_, sighting);
-  const Measured latest = rate_between(std::exchange(last_, sighting), sighting);
+void ReferenceRate::note(const Sample& sample, double declared_ppm, bool troubled, double lasting_ppm) {
+  const Nanos now = sample.after;
+  present_ = rate_between(base_, sample);
+  const Measured latest = rate_between(std::exchange(last_, sample), sample);
   lag_ppm_ =
       std::clamp(present_.ppm, latest.ppm - latest.doubt_ppm, latest.ppm + latest.doubt_ppm) - present_.ppm;
   const double apart = std::abs(present_.ppm - usual_.ppm);
@@ -65,12 +65,12 @@ void ReferenceRate::note(const Sighting& sighting, double declared_ppm, bool tro
   if (troubled || (is_new && departure_ppm_ == 0))
     departure_ppm_ = departs && may_go_back && !is_confirmed ? apart + doubt : 0;
   if (troubled) {
-    base_ = next_base_ = sighting;
+    base_ = next_base_ = sample;
     present_since_ = now;
     return;
   }
-  if (rate_between(next_base_, sighting).doubt_ppm < kWellMeasuredPpm)
-    base_ = std::exchange(next_base_, sighting);
+  if (rate_between(next_base_, sample).doubt_ppm < kWellMeasuredPpm)
+    base_ = std::exchange(next_base_, sample);
   // A slew may end with no trouble, and an answer may have been from before a correction.
   if (is_meant) slew_ppm_ = 0;
   if (is_confirmed || apart + doubt <= 2 * declared_ppm) departure_ppm_ = 0;

@@ -17,7 +17,7 @@ namespace cotime::host {
 class ReferenceRate {
  public:
   // The reference, between two readings of CLOCK_MONOTONIC_RAW.
-  struct Sighting {
+  struct Sample {
     Nanos before{};
     HostTime reference{};
     Nanos after{};
@@ -29,7 +29,7 @@ class ReferenceRate {
   };
 
   ReferenceRate() = default;
-  explicit ReferenceRate(const Sighting& first)
+  explicit ReferenceRate(const Sample& first)
       : base_(first),
         next_base_(first),
         last_(first),
@@ -37,12 +37,12 @@ class ReferenceRate {
         left_(first.after),
         present_since_(first.after) {}
 
-  // While the reference is `troubled`, each rate is measured from the sighting before. `lasting_ppm` is
+  // While the reference is `troubled`, each rate is measured from the sample before. `lasting_ppm` is
   // the rate that the time daemon lately meant to keep, or NaN. It never takes the limit below the declared.
-  void note(const Sighting& sighting, double declared_ppm, bool troubled, double lasting_ppm);
+  void note(const Sample& sample, double declared_ppm, bool troubled, double lasting_ppm);
 
   [[nodiscard]] const Measured& present() const { return present_; }
-  // The least by which the rate between the last two sightings differs from that.
+  // The least by which the rate between the last two samples differs from that.
   [[nodiscard]] double lag_ppm() const { return lag_ppm_; }
 
   // It changes only in a trouble, and when the present rate turns out to be new, to be a slew or to last.
@@ -54,9 +54,9 @@ class ReferenceRate {
   // How long the present rate must last before it becomes the usual one.
   [[nodiscard]] Nanos probation(double declared_ppm) const;
 
-  Sighting base_;
-  Sighting next_base_;
-  Sighting last_;
+  Sample base_;
+  Sample next_base_;
+  Sample last_;
   Measured present_;
   double lag_ppm_ = 0;
   Measured usual_;

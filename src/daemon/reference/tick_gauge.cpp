@@ -21,19 +21,19 @@ int finest_shift(long double least_ns, long double most_ns) {
 
 }  // namespace
 
-TscSighting sight_tsc() {
-  std::array<TscSighting, 16> tries;
+TscSample sample_tsc() {
+  std::array<TscSample, 16> tries;
   for (auto& each : tries)
     each = {platform::ordered_ticks(), read_clock(CLOCK_MONOTONIC_RAW), platform::ordered_ticks()};
   return std::ranges::min(tries, {}, [](const auto& each) { return each.after - each.before; });
 }
 
-records::TickLength TickGauge::note(const TscSighting& sighting, bool steady) {
+records::TickLength TickGauge::note(const TscSample& sample, bool steady) {
   // The clock is rounded down to a whole nanosecond at each end. A double would lose more after 104 days.
-  const auto passed = static_cast<long double>((sighting.time - first_.time).count());
-  if (steady && sighting.before > first_.after && passed > 1) {
-    const long double least_ns = (passed - 1) / static_cast<long double>(sighting.after - first_.before);
-    const long double most_ns = (passed + 1) / static_cast<long double>(sighting.before - first_.after);
+  const auto passed = static_cast<long double>((sample.time - first_.time).count());
+  if (steady && sample.before > first_.after && passed > 1) {
+    const long double least_ns = (passed - 1) / static_cast<long double>(sample.after - first_.before);
+    const long double most_ns = (passed + 1) / static_cast<long double>(sample.before - first_.after);
     const int shift = finest_shift(least_ns, most_ns);
     const long double least = std::ceil(std::ldexp(least_ns, shift));
     const long double doubt = std::floor(std::ldexp(most_ns, shift)) - least;
@@ -42,7 +42,7 @@ records::TickLength TickGauge::note(const TscSighting& sighting, bool steady) {
     if (doubt == 0 && shift >= 0)
       return {.shift = static_cast<std::uint8_t>(shift), .multiplier = static_cast<std::uint32_t>(least)};
   }
-  first_ = sighting;
+  first_ = sample;
   return {};
 }
 

@@ -15,25 +15,25 @@
 namespace cotime::host {
 
 // CLOCK_MONOTONIC_RAW, between two reads of the TSC.
-struct TscSighting {
+struct TscSample {
   std::uint64_t before = 0;
   Nanos time{};
   std::uint64_t after = 0;
 };
 
 // The narrowest of several tries.
-[[nodiscard]] TscSighting sight_tsc();
+[[nodiscard]] TscSample sample_tsc();
 
 class TickGauge {
  public:
-  explicit TickGauge(const TscSighting& first = sight_tsc()) : first_(first) {}
+  explicit TickGauge(const TscSample& first = sample_tsc()) : first_(first) {}
 
   // It states nothing until only one ratio is left. It begins again if none is, or if the clock has not been
   // `steady` on the TSC since the last call.
-  [[nodiscard]] records::TickLength note(const TscSighting& sighting, bool steady);
+  [[nodiscard]] records::TickLength note(const TscSample& sample, bool steady);
 
  private:
-  TscSighting first_;
+  TscSample first_;
 };
 
 }  // namespace cotime::host

@@ -156,7 +156,7 @@ bool Continuity::goes_on_at(const TimescaleRecord& present) {
 TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, std::uint64_t host_id)
     : options_(options),
       reference_(reference),
-      record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})),
+      record_(sampled({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})),
       continuity_(record_, options.steering_limit_ppm) {
   // The disk's copy is written later, and so may be of a timescale that has ended.
   auto earlier = read_from(options.regions, steering_of_witness(reference));
@@ -184,7 +184,7 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, Reference& reference, s
   keep();
 }
 
-TimescaleRecord TimescaleKeeper::sighted(TimescaleRecord record) const {
+TimescaleRecord TimescaleKeeper::sampled(TimescaleRecord record) const {
   if (!reference_.settable()) return record;
   const Nanos before = read_witness(reference_, true);
   const HostTime reference = reference_.now();
@@ -196,7 +196,7 @@ TimescaleRecord TimescaleKeeper::sighted(TimescaleRecord record) const {
 }
 
 bool TimescaleKeeper::update() {
-  const bool begins = !continuity_.goes_on_at(sighted(continuity_.last()));
+  const bool begins = !continuity_.goes_on_at(sampled(continuity_.last()));
   const std::uint64_t id = begins ? drawn_id() : record_.id;
   record_ = continuity_.base();
   record_.id = id;
@@ -212,7 +212,7 @@ void TimescaleKeeper::keep() {
   } catch (const std::runtime_error&) {
     in_folder_.reset();  // The folder is gone or full, which the admission of guests reports.
   }
-  // It is written again before its sighting could hide a step of a second, or feign one.
+  // It is written again before its sample could hide a step of a second, or feign one.
   const Nanos offset = record_.reference.time_since_epoch() - record_.before;
   const auto renewal = static_cast<std::uint64_t>(offset / std::chrono::milliseconds{250} +
                                                   (record_.before / std::chrono::minutes{10} << 40));

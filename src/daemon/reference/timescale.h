@@ -31,7 +31,7 @@ struct TimescaleRecord {
 [[nodiscard]] bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present,
                              double steering_limit_ppm);
 
-// Follows the sightings of a reference. Steps back that come within a second of each other count as one,
+// Follows the samples of a reference. Steps back that come within a second of each other count as one,
 // because a guest allows for them only once.
 class Continuity {
  public:
@@ -42,7 +42,7 @@ class Continuity {
   [[nodiscard]] bool goes_on_at(const TimescaleRecord& present);
 
   [[nodiscard]] const TimescaleRecord& last() const { return last_; }
-  // The last sighting that was not in a run of steps back.
+  // The last sample that was not in a run of steps back.
   [[nodiscard]] const TimescaleRecord& base() const { return base_; }
 
  private:
@@ -67,7 +67,7 @@ class TimescaleKeeper {
   bool update();
 
  private:
-  [[nodiscard]] TimescaleRecord sighted(TimescaleRecord record) const;
+  [[nodiscard]] TimescaleRecord sampled(TimescaleRecord record) const;
   void keep();
 
   const Options& options_;

@@ -18,7 +18,7 @@
 #include "daemon/serve/port_table.h"
 #include "daemon/serve/request_claims.h"
 #include "servo/rounds/burst.h"
-#include "servo/rounds/glances.h"
+#include "servo/rounds/polling.h"
 
 namespace cotime::host {
 

@@ -6,7 +6,7 @@
 #include "common/platform/run_delay.h"
 #include "common/platform/scheduling.h"
 #include "daemon/serve/cadence.h"
-#include "servo/rounds/glances.h"
+#include "servo/rounds/polling.h"
 
 namespace cotime::host {
 namespace {
@@ -329,7 +329,7 @@ bool Responder::listen(Nanos at_least) {
   return true;
 }
 
-// One that cannot rise does not linger: it needs all its share of the CPU for glances.
+// One that cannot rise does not linger: it needs all its share of the CPU for polls.
 bool Responder::has_finished(HostTime now) {
   return server_.idle(now) &&
          (priority_ == 0 || !linger_.goes_on(now, server_.last_reply(), longest_linger_));

@@ -178,7 +178,8 @@ void Server::answer(const Parcel& request) {
   const bool is_standby = responder_ >= kResponders;
   if (is_standby && port->region->host_status.host_time_ns == 0) return;
   const bool streamed = delay_req->streamed && request.path == Path::kLane;
-  const auto look = streamed ? quickest_sighting(request, *port) : ptp::Sighting<HostTime>{request.entered};
+  const auto look =
+      streamed ? quickest_sample(request, *port) : ptp::ArrivalSample<HostTime>{request.entered};
 
   faults_.at(Point::kBeforeServeStamp, request.path, request.port);
   const HostTime served = reference_.now();  // Both t4 and t1.
@@ -195,10 +196,10 @@ void Server::answer(const Parcel& request) {
   reply(ptp::sync_for({reference_.timescale(), request.port}, 0, served, streamed));
 }
 
-ptp::Sighting<HostTime> Server::quickest_sighting(const Parcel& request, const Port& port) {
+ptp::ArrivalSample<HostTime> Server::quickest_sample(const Parcel& request, const Port& port) {
   faults_.streaming();
   const std::uint64_t checksum = transport::snapshot_of(request.packet).checksum;
-  ptp::Sighting<HostTime> quickest{request.entered};
+  ptp::ArrivalSample<HostTime> quickest{request.entered};
   const HostTime until = reference_.now() + ptp::kLookingSpan;
   for (int looks = 0; looks < kMostInStream; ++looks) {
     const std::optional<Nanos> correction = port.region->to_host.read(checksum);

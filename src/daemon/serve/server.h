@@ -58,7 +58,8 @@ class Server {
   [[nodiscard]] bool pay_for_ring(Port& named);
   void serve(const platform::Parcel& request);
   void answer(const platform::Parcel& request);
-  [[nodiscard]] ptp::Sighting<HostTime> quickest_sighting(const platform::Parcel& request, const Port& port);
+  [[nodiscard]] ptp::ArrivalSample<HostTime> quickest_sample(const platform::Parcel& request,
+                                                             const Port& port);
   void send(const platform::Parcel& reply);
   void deliver(const platform::Parcel& reply);
   void deliver_sync(const platform::Parcel& parcel, Port& port);

@@ -10,9 +10,9 @@
 #include "common/platform/stop_signal.h"
 #include "common/platform/supervisor.h"
 #include "common/rescue/mover.h"
-#include "daemon/reference/lookout.h"
+#include "daemon/reference/reference_monitor.h"
 #include "daemon/serve/startup_boost.h"
-#include "daemon/standby/shift.h"
+#include "daemon/standby/standby_session.h"
 #include "monitor/shortfalls.h"
 #include "monitor/trouble.h"
 #include "protocol/regions/ownership.h"
@@ -34,24 +34,24 @@ class Standby {
   // Throws if another standby has the place.
   void follow_daemon() {
     link_trouble_.attempt([this] { hear(); }, "cannot stand by: ");
-    if (shift_ && shift_->is_over()) {
+    if (session_ && session_->is_over()) {
       spdlog::info("standing down, since a daemon serves on other terms");
-      shift_.reset();
+      session_.reset();
       if (!briefing_) link_.hang_up();
     }
     if (briefing_) take_up_briefing();
     if (!link_.connected()) briefing_.reset();
     // With no daemon to answer, it is as ready as it can be.
-    if ((shift_ || (!link_.connected() && !link_trouble_.stands())) && !std::exchange(ready_, true))
+    if ((session_ || (!link_.connected() && !link_trouble_.stands())) && !std::exchange(ready_, true))
       platform::notify_supervisor("READY=1");
   }
 
   void look() {
-    if (shift_) look_trouble_.attempt([this] { shift_->look(); });
+    if (session_) look_trouble_.attempt([this] { session_->look(); });
   }
 
   // False if a responder has hung.
-  [[nodiscard]] bool supervise() { return !shift_ || shift_->responders().supervise(); }
+  [[nodiscard]] bool supervise() { return !session_ || session_->responders().supervise(); }
 
  private:
   void hear() {
@@ -59,17 +59,17 @@ class Standby {
   }
 
   void take_up_briefing() {
-    if (shift_ && !shift_->has_terms_of(*briefing_)) shift_.reset();
-    if (const auto other = shift_ ? std::nullopt : regions::standby_of(options_.regions))
+    if (session_ && !session_->has_terms_of(*briefing_)) session_.reset();
+    if (const auto other = session_ ? std::nullopt : regions::standby_of(options_.regions))
       throw std::runtime_error(
           fmt::format("another standby, pid {}, has {}", *other, options_.regions.string()));
     const auto take_up = [this] {
-      if (shift_) return shift_->adopt(briefing_->guests);
-      shift_.emplace(options_, priority_, *briefing_, faults_, answers_);
+      if (session_) return session_->adopt(briefing_->guests);
+      session_.emplace(options_, priority_, *briefing_, faults_, answers_);
       spdlog::info("standing by for {} guests on {}", briefing_->guests.size(), briefing_->reference);
       if (!std::exchange(asks_, true)) keep_asking(SourceAddresses::of(options_.time_source), answers_);
     };
-    if (shift_trouble_.attempt(take_up, "cannot stand by: ")) briefing_.reset();
+    if (session_trouble_.attempt(take_up, "cannot stand by: ")) briefing_.reset();
   }
 
   const Options& options_;
@@ -81,9 +81,9 @@ class Standby {
   bool asks_ = false;
   bool ready_ = false;
   monitor::Trouble link_trouble_;
-  monitor::Trouble shift_trouble_;
+  monitor::Trouble session_trouble_;
   monitor::Trouble look_trouble_;
-  std::optional<Shift> shift_;
+  std::optional<StandbySession> session_;
 };
 
 }  // namespace
@@ -114,7 +114,7 @@ void run_standby(Options options) {
     const Nanos now = read_clock(CLOCK_MONOTONIC);
     if (now >= look_due) {
       standby.look();
-      look_due = now + kGlancePeriod;
+      look_due = now + kMachinePollPeriod;
     }
     if (now < tick_due) continue;
     static_cast<void>(isolated.leave());  // A rewritten cpuset resets every thread's cores.

@@ -52,20 +52,22 @@ WritersStart daemons_start(const Options& options, const Reference& reference) {
 
 SystemClockWatch::SystemClockWatch(const Options& options, const Reference& reference,
                                    platform::FaultPoints& faults, std::shared_ptr<SourceAnswers> answers)
-    : desk_{options.role, options.steering_limit_ppm, reference, faults.system_clock(), std::move(answers)} {
+    : writer_state_{options.role, options.steering_limit_ppm, reference, faults.system_clock(),
+                    std::move(answers)} {
   const WritersStart start =
       options.role == Role::kDaemon ? daemons_start(options, reference) : WritersStart{};
   for (std::size_t number = 0; number < kResponders; ++number)
-    writers_.push_back(std::make_unique<Writer>(TranslationWriter{desk_, number, start}));
+    writers_.push_back(std::make_unique<Writer>(TranslationWriter{writer_state_, number, start}));
 
   const UtcDropouts& dropouts = start.state.counter.dropouts();
-  desk_.published.write({start.goes_on ? std::optional{start.state.published} : std::nullopt, dropouts});
+  writer_state_.published.write(
+      {start.goes_on ? std::optional{start.state.published} : std::nullopt, dropouts});
   logged_.steps = start.state.model.translation().steps;
   const std::uint64_t count = dropouts.count;
   logged_dropouts_ = count > 0 && dropouts.numbered(count).length == kUnbounded ? count - 1 : count;
-  if (!desk_.answers->read()) {
+  if (!writer_state_.answers->read()) {
     const auto program = reference.news().notes->time_daemon.read();
-    desk_.answers->write({{.program = program.value_or(records::SourceProgram::kNone)}});
+    writer_state_.answers->write({{.program = program.value_or(records::SourceProgram::kNone)}});
   }
   tend();
 }
@@ -90,16 +92,16 @@ void SystemClockWatch::break_off(const PortTable& port_table) {
 
 void SystemClockWatch::tend() {
   const Nanos last_asked = std::exchange(asked_, read_clock(CLOCK_MONOTONIC));
-  const auto discipline = desk_.clock.discipline();
+  const auto discipline = writer_state_.clock.discipline();
   const Nanos since_boot = read_clock(CLOCK_BOOTTIME);
   if (since_boot - read_clock(CLOCK_MONOTONIC) >
       std::exchange(most_slept_, since_boot - asked_ + kLookPeriod))
     time_daemon_.note_suspend();
-  if (const auto answer = desk_.answers->read()) time_daemon_.hear(answer->source);
-  desk_.kernel.write({time_daemon_.standing(discipline, read_clock(CLOCK_MONOTONIC) - last_asked),
-                      calendar_of(discipline), may_leap_today(discipline) ? 1U : 0U,
-                      time_daemon_.ntp_clients_error()});
-  if (desk_.role == Role::kDaemon) log_alarms();
+  if (const auto answer = writer_state_.answers->read()) time_daemon_.hear(answer->source);
+  writer_state_.kernel.write({time_daemon_.standing(discipline, read_clock(CLOCK_MONOTONIC) - last_asked),
+                              calendar_of(discipline), may_leap_today(discipline) ? 1U : 0U,
+                              time_daemon_.ntp_clients_error()});
+  if (writer_state_.role == Role::kDaemon) log_alarms();
 }
 
 void SystemClockWatch::log_alarms() {

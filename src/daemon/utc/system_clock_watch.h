@@ -27,7 +27,7 @@ class SystemClockWatch {
   void break_off(const PortTable& port_table);
 
   // Likewise, while the daemon keeps the translations and this is its standby.
-  void stand_by(HostTime now) { static_cast<void>(desk_.hear_source(now)); }
+  void stand_by(HostTime now) { static_cast<void>(writer_state_.hear_source(now)); }
 
   // For one other thread, now and then: passes on the kernel's report. The daemon's also logs the alarms.
   void tend();
@@ -46,12 +46,12 @@ class SystemClockWatch {
 
   template <class Work>
   void with_a_free_writer(Work work);
-  [[nodiscard]] WritersDesk::Published published() const {
-    return desk_.published.read().value_or(WritersDesk::Published{});
+  [[nodiscard]] SharedWriterState::Published published() const {
+    return writer_state_.published.read().value_or(SharedWriterState::Published{});
   }
   void log_alarms();
 
-  WritersDesk desk_;
+  SharedWriterState writer_state_;
   std::vector<std::unique_ptr<Writer>> writers_;  // As many as there are responders.
   records::Translation logged_;
   TimeDaemon time_daemon_;

@@ -23,7 +23,7 @@ records::Translation left_in(const PortTable& port_table) {
 
 }  // namespace
 
-std::optional<SourceAnswer> WritersDesk::hear_source(HostTime now) {
+std::optional<SourceAnswer> SharedWriterState::hear_source(HostTime now) {
   auto answer = answers->read();
   if (!answer || answer->number == 0) return std::nullopt;
   if (answer->number != answer_heard) {
@@ -35,9 +35,10 @@ std::optional<SourceAnswer> WritersDesk::hear_source(HostTime now) {
   return answer;
 }
 
-TranslationWriter::TranslationWriter(WritersDesk& desk, std::size_t number, const WritersStart& start)
-    : desk_(desk),
-      number_(number + (desk.role == Role::kStandby ? kResponders : 0)),
+TranslationWriter::TranslationWriter(SharedWriterState& writer_state, std::size_t number,
+                                     const WritersStart& start)
+    : writer_state_(writer_state),
+      number_(number + (writer_state.role == Role::kStandby ? kResponders : 0)),
       state_(start.state),
       version_(start.version),
       has_inherited_(start.has_inherited) {
@@ -53,16 +54,16 @@ void TranslationWriter::adopt(const SystemClockState& state) {
 // Takes up what another writer has committed. False if there is nothing to go on from. Only the daemon can
 // do without, as it must if the notes are damaged or are a dismissed standby's.
 bool TranslationWriter::catch_up() {
-  const bool is_daemon = desk_.role == Role::kDaemon;
+  const bool is_daemon = writer_state_.role == Role::kDaemon;
   if (const std::uint64_t version = notes_.system_clock.version(); version != version_) {
-    const std::uint64_t turn = desk_.published.take_turn();
+    const std::uint64_t turn = writer_state_.published.take_turn();
     const auto shared = notes_.system_clock.read(version);
     // A daemon's model outlasts the terms on which it began.
     if (shared &&
         (shared->terms == reference_.news().terms || (is_daemon && shared->origin == state_.origin))) {
       adopt(*shared);
       if (notes_.system_clock.version() == version)
-        desk_.published.write(turn, {state_.published, state_.counter.dropouts()});
+        writer_state_.published.write(turn, {state_.published, state_.counter.dropouts()});
     } else if (!is_daemon || notes_.system_clock.version() != version) {
       return false;
     }
@@ -78,9 +79,9 @@ std::optional<Look> TranslationWriter::look() const {
   Nanos quickest = kUnbounded;
   HostTime before = reference_.now();
   for (int attempt = 0; attempt < kTries; ++attempt) {
-    const Nanos utc = desk_.clock.utc();
+    const Nanos utc = writer_state_.clock.utc();
     const HostTime after = reference_.now();
-    const Nanos tai = desk_.clock.tai();
+    const Nanos tai = writer_state_.clock.tai();
     const HostTime end = reference_.now();
     if (ns(before) >= 0 && before <= after && after <= end && end - before < quickest) {
       quickest = end - before;
@@ -97,8 +98,8 @@ void TranslationWriter::keep(HostTime now, const PortTable& port_table) {
   state_.looked = now;
   const auto seen = look();
   SystemClockModel& model = state_.model;
-  model.note(desk_.clock.setting());
-  kernel_ = desk_.kernel.read().value_or(kernel_);
+  model.note(writer_state_.clock.setting());
+  kernel_ = writer_state_.kernel.read().value_or(kernel_);
   if (!seen || !model.add(*seen, kernel_, reference_.timescale())) return;
   if (const auto& setting = model.setting()) state_.boot = seen->before - (seen->utc - setting->least);
   publish(port_table);
@@ -106,7 +107,7 @@ void TranslationWriter::keep(HostTime now, const PortTable& port_table) {
 
 void TranslationWriter::break_off(const PortTable& port_table) {
   if (!catch_up()) return;
-  state_.model.note(desk_.clock.setting());
+  state_.model.note(writer_state_.clock.setting());
   if (state_.model.break_off()) publish(port_table);
 }
 
@@ -114,7 +115,7 @@ void TranslationWriter::break_off(const PortTable& port_table) {
 void TranslationWriter::complete_translation(const PortTable& port_table) {
   records::Translation& translation = state_.published = state_.model.translation();
   translation.steering_limit_ppm =
-      desk_.declared_ppm;  // The model's is 0 against the kernel's steered clocks.
+      writer_state_.declared_ppm;  // The model's is 0 against the kernel's steered clocks.
 
   UtcDropoutCounter& counter = state_.counter;
   if (!std::exchange(has_inherited_, true)) counter.inherit(left_in(port_table));
@@ -122,7 +123,7 @@ void TranslationWriter::complete_translation(const PortTable& port_table) {
   static_cast<void>(counter.add(translation, !port_table.members.empty()));
   translation.utc_dropouts = counter.dropouts().count;
 
-  answer_ = desk_.hear_source(translation.segment.until).value_or(answer_);
+  answer_ = writer_state_.hear_source(translation.segment.until).value_or(answer_);
   translation.source = answer_.source;
   translation.quality = answer_.quality;
   // ptp4l may steer only a network card's clock, while an NTP client keeps the system clock.
@@ -141,11 +142,11 @@ void TranslationWriter::complete_translation(const PortTable& port_table) {
 void TranslationWriter::publish(const PortTable& port_table) {
   complete_translation(port_table);
   state_.terms = reference_.news().terms;
-  const std::uint64_t turn = desk_.published.take_turn();
+  const std::uint64_t turn = writer_state_.published.take_turn();
   const auto version = notes_.system_clock.commit(number_, version_, state_);
   if (!version) return;  // Another writer has looked meanwhile.
   version_ = *version;
-  desk_.published.write(turn, {state_.published, state_.counter.dropouts()});
+  writer_state_.published.write(turn, {state_.published, state_.counter.dropouts()});
 
   using Snapshot = transport::Snapshot<records::Translation>;
   const auto unfinished = std::exchange(unfinished_, std::nullopt);

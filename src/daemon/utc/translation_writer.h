@@ -17,7 +17,7 @@
 namespace cotime::host {
 
 // What the writers of one process have in common.
-struct WritersDesk {
+struct SharedWriterState {
   struct Published {
     std::optional<records::Translation> translation;
     UtcDropouts dropouts;
@@ -49,7 +49,7 @@ struct WritersStart {
 class TranslationWriter {
  public:
   // `number` is from 0 to kResponders - 1.
-  TranslationWriter(WritersDesk& desk, std::size_t number, const WritersStart& start);
+  TranslationWriter(SharedWriterState& writer_state, std::size_t number, const WritersStart& start);
 
   void keep(HostTime now, const PortTable& port_table);
   void break_off(const PortTable& port_table);
@@ -64,8 +64,8 @@ class TranslationWriter {
                           const transport::Snapshot<records::Translation>& snapshot,
                           const records::Segment& segment) const;
 
-  WritersDesk& desk_;
-  const Reference& reference_ = desk_.reference;
+  SharedWriterState& writer_state_;
+  const Reference& reference_ = writer_state_.reference;
   DaemonNotes& notes_ = *reference_.news().notes;
   std::size_t number_;      // Among the writers of both processes.
   SystemClockState state_;  // It commits this copy whenever there is something to publish.

@@ -15,7 +15,7 @@ Course Course::of(const records::Translation& translation, Scale scale) {
   const Int128 time = on_scale(scale, calendar, even);
   if (!in_range(time)) return course;
   course.timescale_ = segment.timescale;
-  course.look_ = segment.until;
+  course.sampled_at_ = segment.until;
   course.time_ = static_cast<std::int64_t>(time);
   course.error_ = segment.edge_error == kUnbounded ? kNoLineBound : real(segment.edge_error);
   course.rate_ = segment.rate;
@@ -32,7 +32,7 @@ Course Course::of(const records::Translation& translation, Scale scale) {
 }
 
 Int128 Course::even_at(HostTime time) const {
-  const Nanos age = time - look_;
+  const Nanos age = time - sampled_at_;
   return Int128{time_} + age.count() + static_cast<std::int64_t>(rate_ * real(age));
 }
 
@@ -47,10 +47,10 @@ Course Course::followed_by(const std::optional<records::Translation>& latest, Sc
     return next;
   }
   // What happened while no daemon ran shows only against this line, and the widest bound that it gave then.
-  const double age = std::abs(real(next.look_ - look_));
-  const bool watched = latest->segment.unbroken_since <= look_;
+  const double age = std::abs(real(next.sampled_at_ - sampled_at_));
+  const bool watched = latest->segment.unbroken_since <= sampled_at_;
   const double allowed = error_at(watched ? age : std::min(age, real(reach(Watch::kKept))));
-  const double apart = std::abs(static_cast<double>(next.time_ - time_at(next.look_)));
+  const double apart = std::abs(static_cast<double>(next.time_ - time_at(next.sampled_at_)));
   bool broken = error_ == kNoLineBound || apart > allowed + next.error_ + kRoundings ||
                 (limit_ppm_ != kNoLimit && latest->limit == records::SteeringLimit::kSuspended);
   if (!broken && limit_ppm_ != kNoLimit && next.limit_ppm_ == limit_ppm_) {
@@ -63,7 +63,7 @@ Course Course::followed_by(const std::optional<records::Translation>& latest, Sc
       next.rate_error_ = (most - least) / 2;
     }
   }
-  next.breaks_ = breaks_by(next.look_) + (broken ? 1 : 0);
+  next.breaks_ = breaks_by(next.sampled_at_) + (broken ? 1 : 0);
   return next;
 }
 
@@ -78,7 +78,7 @@ cotime_reading Course::at(const cotime_reading& reading, Watch watch) const {
   result.disruptions += static_cast<std::uint32_t>(breaks_by(time));
 
   const auto uncertainty = static_cast<double>(reading.error_ns);
-  const double age = real(time - look_) + uncertainty;
+  const double age = real(time - sampled_at_) + uncertainty;
   double error = error_at(age) + uncertainty * (1 + std::abs(rate_));
   // The truth may lie on the other side of the leap.
   const auto past_leap = static_cast<double>(even_at(time) - leap_at_);

@@ -17,20 +17,20 @@ namespace cotime::clock {
 
 class Course {
  public:
-  // Takes the newest look, and keeps what earlier daemons proved of the rate.
+  // Takes the newest sample, and keeps what earlier daemons proved of the rate.
   [[nodiscard]] Course followed_by(const std::optional<records::Translation>& latest, Scale scale) const;
 
-  // For a reading that was taken after the look. Each break in the line adds to its disruptions. It is
+  // For a reading that was taken after the sample. Each break in the line adds to its disruptions. It is
   // UNSYNCED if there is no translation.
   [[nodiscard]] cotime_reading at(const cotime_reading& reading, Watch watch) const;
 
-  [[nodiscard]] HostTime last_look() const { return look_; }
+  [[nodiscard]] HostTime last_sample() const { return sampled_at_; }
 
  private:
   static constexpr double kNoLimit = -1;
 
   [[nodiscard]] static Course of(const records::Translation& translation, Scale scale);
-  [[nodiscard]] Nanos reach(Watch watch) const;  // For how long after the look there is a bound.
+  [[nodiscard]] Nanos reach(Watch watch) const;  // For how long after the sample there is a bound.
   [[nodiscard]] Int128 even_at(HostTime time) const;
   [[nodiscard]] bool leaps_by(HostTime time) const { return leap_ != 0 && even_at(time) >= leap_at_; }
   [[nodiscard]] Int128 time_at(HostTime time) const { return even_at(time) - (leaps_by(time) ? leap_ : 0); }
@@ -38,8 +38,8 @@ class Course {
   [[nodiscard]] double error_at(double age) const { return error_ + (rate_error_ + drift_ * age / 2) * age; }
 
   std::uint64_t timescale_ = 0;  // 0 if there is no line.
-  HostTime look_{};
-  std::int64_t time_ = 0;  // This and the next four are as of the look, as in records::Segment.
+  HostTime sampled_at_{};
+  std::int64_t time_ = 0;  // This and the next four are as of the sample, as in records::Segment.
   double error_ = 0;
   double rate_ = 0;
   double rate_error_ = 0;

@@ -1,7 +1,7 @@
 // A periodic schedule that several threads may wait on. tests/model/cycle.pml checks the claim.
 //
 // Each waiter looks at the schedule without a lock, to learn how long it may sleep. When a tick seems due, it
-// tries to take the hold, and decides again under it, from a fresh reading. So a look that is stale or torn
+// tries to take the hold, and decides again under it, from a fresh reading. So a peek that is stale or torn
 // costs a wasted try at worst, and a thread that is stalled anywhere outside the hold delays nobody.
 #include <cotime.h>
 
@@ -89,8 +89,8 @@ class Cycle {
       if (const int failure = Hold::enrol()) return -failure;
       if (timer != nullptr && exact) turn.note_ring(timer->answer());
     }
-    Prospect ahead = look(punctuality, tick);
-    // The timer rang only for a glance, which claim() answers.
+    NextTick ahead = peek(punctuality, tick);
+    // The timer rang only for a poll, which claim() answers.
     if (turn.rung_for != 0 && ahead.paced && Nanos{ahead.left} > kNotice) ahead.aim = kNone, ahead.left = 0;
     const auto next_sleep = [&] {
       if (turn.aim != ahead.aim) begin_approach(turn, ahead, punctuality);
@@ -98,7 +98,7 @@ class Cycle {
       return hold_.taken() ? back_off(turn.refusals) : Nanos::zero();
     };
     if (const Nanos span = next_sleep(); span != Nanos::zero()) {
-      if (sleep_in_slices(reader_, span, [&] { return ahead = look(punctuality, tick), next_sleep(); }))
+      if (sleep_in_slices(reader_, span, [&] { return ahead = peek(punctuality, tick), next_sleep(); }))
         return COTIME_WAITING;
       // The tick is still to come, and a loop that waits for edges needs a new one.
       if (timer != nullptr && turn.rung_for != 0) timer->set(ahead.aim, [] { return Nanos::zero(); });
@@ -134,7 +134,7 @@ class Cycle {
 
   [[nodiscard]] int recheck(cotime_tick& tick) {
     if (!hold_.mine() || !fired_.get() || tick.deadline_ns != last_fired_.get()) return COTIME_UNTRUSTED;
-    // A new look at the host's clock may put the present a little before the deadline again.
+    // A new sample of the host's clock may put the present a little before the deadline again.
     for (;;) {
       const CycleReading now = read(tick.woke);
       if (is_disrupted(now) || !trusts(reader_, now.on_scale, parameters_.max_error)) {
@@ -172,7 +172,7 @@ class Cycle {
 
  private:
   // The next tick, as one reading sees it.
-  struct Prospect {
+  struct NextTick {
     int result;        // COTIME_WAITING unless it is due.
     std::int64_t aim;  // On the clock if that is trusted, else on the counter.
     std::int64_t left;
@@ -191,7 +191,7 @@ class Cycle {
     return scale_->along(course, woke);
   }
 
-  [[gnu::noinline]] void begin_approach(Turn& turn, const Prospect& ahead, Punctuality punctuality) const {
+  [[gnu::noinline]] void begin_approach(Turn& turn, const NextTick& ahead, Punctuality punctuality) const {
     turn = {{turn.rung_for * turn.approach.span_ns}, ahead.aim, 0, 1, turn.rung_for};
     if (ahead.aim == kNone) return;
     // An event loop has slept already, and the descriptor has just woken it.
@@ -203,12 +203,12 @@ class Cycle {
 
   // Under the hold, which it keeps unless the wait goes on. Whoever moves the schedule sets the timer by it.
   int claim(const Turn& turn, Punctuality punctuality, TickTimer* timer, cotime_tick& tick) {
-    const bool glanced = turn.rung_for != 0 && paced_.get() != kNone && schedule().period() > kNotice.count();
+    const bool polled = turn.rung_for != 0 && paced_.get() != kNone && schedule().period() > kNotice.count();
     const bool had_no_schedule = next_.get() == kNone;
-    const Prospect ahead = look(punctuality, tick);
+    const NextTick ahead = peek(punctuality, tick);
     if (timer != nullptr && ahead.run != run_.get()) timer->forget_aim();
     if (ahead.left <= 0) move_on(ahead, tick);
-    if (glanced) offer_unless_glanced_past(tick);
+    if (polled) offer_unless_polled_past(tick);
     // The timer is set already, unless this is a later tick than the thread had foreseen.
     if (ahead.result == COTIME_ON_TIME || ahead.result == COTIME_LATE) {
       if (timer == nullptr || timer->is_set_for(next_.get())) return ahead.result;
@@ -227,16 +227,16 @@ class Cycle {
     return COTIME_WAITING;
   }
 
-  // The clock may have been trusted since the last glance. The return from a private epoch is told first, as
+  // The clock may have been trusted since the last poll. The return from a private epoch is told first, as
   // a disruption.
-  void offer_unless_glanced_past(cotime_tick newest) {
+  void offer_unless_polled_past(cotime_tick newest) {
     if (next_.get() == kNone) {
-      const Prospect ahead = look(Punctuality::kExact, newest);
+      const NextTick ahead = peek(Punctuality::kExact, newest);
       if (ahead.result != COTIME_WAITING || ahead.aim != kNone) return;
       move_on(ahead, newest);
     }
     if (schedule().newest_at(newest.deadline_ns) > last_.get() && newest.deadline_ns != last_fired_.get() &&
-        Nanos{read(newest.woke).on_scale.time_ns - newest.deadline_ns} <= kGlance)
+        Nanos{read(newest.woke).on_scale.time_ns - newest.deadline_ns} <= kRecoveryPollPeriod)
       next_.set(newest.deadline_ns);
   }
 
@@ -245,7 +245,7 @@ class Cycle {
   }
 
   // For the moment that is `on` after the prospect's.
-  void set_timer(TickTimer& timer, const Prospect& ahead, std::int64_t on) const {
+  void set_timer(TickTimer& timer, const NextTick& ahead, std::int64_t on) const {
     timer.set(ahead.aim + on, [&] {
       if (ahead.aim == kNone) return Nanos::zero();
       cotime_reading woke{};
@@ -255,7 +255,7 @@ class Cycle {
   }
 
   // For the tick after the one that is about to be given out.
-  void set_for_following(TickTimer& timer, const Prospect& ahead) const {
+  void set_for_following(TickTimer& timer, const NextTick& ahead) const {
     if (ahead.aim == kNone) return;
     const std::int64_t late = std::max<std::int64_t>(-ahead.left, 0);
     const std::int64_t on = ahead.paced
@@ -267,12 +267,13 @@ class Cycle {
   // For the next return, and says how far off that is. The holder starts the schedule if it can.
   Nanos set_for_next(TickTimer& timer) {
     cotime_tick tick{};
-    Prospect ahead = look(Punctuality::kExact, tick);
+    NextTick ahead = peek(Punctuality::kExact, tick);
     if (ahead.result == COTIME_WAITING && ahead.aim == kNone && hold_.mine()) {
       move_on(ahead, tick);
-      ahead = look(Punctuality::kExact, tick);
+      ahead = peek(Punctuality::kExact, tick);
     }
-    set_timer(timer, ahead, ahead.paced ? std::min<std::int64_t>(kGlance.count() - ahead.left, 0) : 0);
+    set_timer(timer, ahead,
+              ahead.paced ? std::min<std::int64_t>(kRecoveryPollPeriod.count() - ahead.left, 0) : 0);
     return Nanos{ahead.left};
   }
 
@@ -283,7 +284,7 @@ class Cycle {
   }
 
   // Fills in the tick that would be given now. The spin runs it too, which keeps it warm for the claim.
-  [[nodiscard, gnu::noinline]] Prospect look(Punctuality punctuality, cotime_tick& tick) const {
+  [[nodiscard, gnu::noinline]] NextTick peek(Punctuality punctuality, cotime_tick& tick) const {
     const CycleReading reading = read(tick.woke);
     const std::int64_t now = reading.on_scale.time_ns;
     const std::int64_t newest = schedule().newest_at(now);
@@ -295,9 +296,9 @@ class Cycle {
     const bool trusted = good && !is_disrupted(reading);
     const std::int64_t number = trusted ? newest : std::max(newest, (last == kNone ? newest : last) + 1);
     const auto prospect = [&](int result, std::int64_t aim, std::int64_t left, bool paced = false) {
-      return Prospect{result, aim, left, reading.on_scale.disruptions, reading.run, last, number, paced};
+      return NextTick{result, aim, left, reading.on_scale.disruptions, reading.run, last, number, paced};
     };
-    const Prospect at_once = prospect(COTIME_UNTRUSTED, kNone, 0);
+    const NextTick at_once = prospect(COTIME_UNTRUSTED, kNone, 0);
     tick.deadline_ns = schedule().time_of(number);
     tick.missed = last == kNone ? 0 : number - last - 1;
 
@@ -322,7 +323,7 @@ class Cycle {
   }
 
   // Under the hold: notes that the tick is given out, or starts the schedule.
-  void move_on(const Prospect& ahead, const cotime_tick& tick) {
+  void move_on(const NextTick& ahead, const cotime_tick& tick) {
     const std::int64_t period = schedule().period();
     if (ahead.run != run_.get()) {
       if (!in_private_.get()) left_run_.set(run_.get()), left_at_.set(last_.get());

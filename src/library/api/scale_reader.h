@@ -31,12 +31,12 @@ class ScaleReader {
   // An alarm with no daemon, as at the host's suspend, leaves the last line in the region. The next daemon
   // may give the clock a bound before it replaces that line.
   [[nodiscard]] cotime_reading along(const Course& course, const cotime_reading& reading) const {
-    if (host_time(reading.time_ns) < course.last_look() + records::kLongestUnwatched)
+    if (host_time(reading.time_ns) < course.last_sample() + records::kLongestUnwatched)
       return course.at(reading, Watch::kKept);
     const auto watch = [&] {
       const records::Dated alarm = reader_.files().host_status().before_alarm.load();
       const bool since = names_timescale(reading.epoch, alarm.timescale) &&
-                         alarm.time >= course.last_look() - records::kLongestUnwatched;
+                         alarm.time >= course.last_sample() - records::kLongestUnwatched;
       return since ? Watch::kLapsed : Watch::kKept;
     };
     return course.at(reading, platform::unless_unmendable(watch, [] { return Watch::kLapsed; }));

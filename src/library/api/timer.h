@@ -13,7 +13,7 @@
 namespace cotime::clock {
 
 // Nothing rings when the clock recovers, so a descriptor rings this often until then.
-constexpr Nanos kGlance = std::chrono::milliseconds{100};
+constexpr Nanos kRecoveryPollPeriod = std::chrono::milliseconds{100};
 
 class Timer {
  public:

@@ -50,7 +50,7 @@ int cotime_watch_check(cotime_watch* watch, cotime_reading* reading, int64_t* sy
   if (now.status != COTIME_SYNCED || disrupted || until < now.time_ns) until = 0;
 
   int reason = disrupted ? COTIME_WATCH_DISRUPTED : COTIME_WATCH_NOT_SYNCED;
-  int64_t next = cotime::clock::kGlance.count();
+  int64_t next = cotime::clock::kRecoveryPollPeriod.count();
   if (until != 0) {
     const int64_t left = until - now.time_ns;
     reason = left > watch->notice_ns ? COTIME_WATCH_STEADY : COTIME_WATCH_ENDING;

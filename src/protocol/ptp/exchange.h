@@ -32,8 +32,8 @@ class Exchange {
   std::optional<Discard> accept(const Packet& reply, RawTime seen);
 
   // A later look at the Sync that was accepted. It counts only if the host says that it streams that Sync.
-  void saw_sync_again(const Sighting<RawTime>& look) {
-    if (sync_.streamed) sync_seen_.keep_quicker(look);
+  void saw_sync_again(const ArrivalSample<RawTime>& sample) {
+    if (sync_.streamed) sync_seen_.keep_quicker(sample);
   }
 
   // By how much the stamps that count were refreshed.
@@ -57,7 +57,7 @@ class Exchange {
   bool streamed_;
   Sample sample_;
   Nanos request_correction_{};
-  Sighting<RawTime> sync_seen_;
+  ArrivalSample<RawTime> sync_seen_;
   Message sync_;
   Message follow_up_;
   bool has_sync_ = false;

@@ -53,11 +53,11 @@ struct Message {
 
 // One look at a timed message. Its sender's stamp, plus the correction, is earlier than `at`.
 template <class Time>
-struct Sighting {
+struct ArrivalSample {
   Time at{};
   Nanos correction{};
 
-  void keep_quicker(const Sighting& other) {
+  void keep_quicker(const ArrivalSample& other) {
     if (other.at - other.correction < at - correction) *this = other;
   }
 };

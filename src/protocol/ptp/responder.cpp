@@ -15,9 +15,10 @@ Message delay_resp_for(const Message& request, std::uint64_t timescale, HostTime
 
 // Only the lane is streamed, and no neighbour can write there. The two corrections are not added: they count
 // the nanoseconds of different clocks.
-Message delay_resp_for(const Message& request, std::uint64_t timescale, const Sighting<HostTime>& look) {
-  Message response = delay_resp_for(request, timescale, look.at, look.at);
-  response.correction = Correction::of(look.correction);
+Message delay_resp_for(const Message& request, std::uint64_t timescale,
+                       const ArrivalSample<HostTime>& sample) {
+  Message response = delay_resp_for(request, timescale, sample.at, sample.at);
+  response.correction = Correction::of(sample.correction);
   response.streamed = true;
   return response;
 }

@@ -20,7 +20,7 @@ constexpr Nanos kStreamingSpan = 2 * kLookingSpan;
 
 // For a streamed request, from a look that found it refreshed.
 [[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale,
-                                     const Sighting<HostTime>& look);
+                                     const ArrivalSample<HostTime>& sample);
 
 // The sequence id is given as the Sync leaves the host, so each copy that leaves has its own Follow_Up.
 [[nodiscard]] Message sync_for(const PortIdentity& host, std::uint16_t sequence_id, HostTime t1,

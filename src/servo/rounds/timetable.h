@@ -2,7 +2,7 @@
 //
 // An exchange needs both to run at once, and neither can wake the other across a VM's boundary. So a guest
 // books each round ahead, in the host's time, and spins briefly when it gets there. The daemon looks for it
-// from the booked time on, as servo/rounds/glances.h says. Guests with the same period have adjacent places,
+// from the booked time on, as servo/rounds/polling.h says. Guests with the same period have adjacent places,
 // so that one wake-up of the daemon serves them all.
 #pragma once
 
@@ -28,7 +28,7 @@ constexpr Nanos kSlowestPeriod = 16 * kTick;
 // for one that is SYNCED.
 constexpr Nanos kRest = 8 * kTick;
 
-// Enough for a few glances.
+// Enough for a few polls.
 constexpr Nanos kLeastSpin{250'000};
 
 // The most that a guest spins for a responder in one round, where so many have one core to spin on. It is its

@@ -45,7 +45,7 @@ void Daemon::step() {
   if (listens_) {
     next_step_ += polls_ ? tick - now : rounds::kShortestSleep;
   } else {
-    next_step_ += schedule.next_glance(now) - now + wake_up_latency(random_);
+    next_step_ += schedule.next_poll(now) - now + wake_up_latency(random_);
   }
 }
 

@@ -1,10 +1,10 @@
-// The daemon as one guest meets it in virtual time: a responder that keeps to servo/rounds/glances.h, driven
+// The daemon as one guest meets it in virtual time: a responder that keeps to servo/rounds/polling.h, driven
 // by that guest's bookings. It runs only when somebody looks. Other guests' bookings could only make it look
 // more often.
 #pragma once
 
 #include "daemon/serve/cadence.h"
-#include "servo/rounds/glances.h"
+#include "servo/rounds/polling.h"
 #include "sim/scenario/random.h"
 #include "sim/virtual/outages.h"
 

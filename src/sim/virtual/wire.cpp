@@ -132,7 +132,7 @@ void Wire::answer(const Packet& request, Nanos entered, Nanos served, const Free
   const auto send = [&](Nanos from, const ptp::Message& message) {
     through_queue(from, Direction::kToGuest, [&](Nanos left) { post(left, message, request.nonce); });
   };
-  const ptp::Sighting<HostTime> look = look_at_request(entered, served, freeze);
+  const ptp::ArrivalSample<HostTime> look = look_at_request(entered, served, freeze);
   const HostTime stamp = kVirtualStart + served;
   const Nanos queued = served + freeze.at(kAfterServeStamp);
   send(queued, look.correction > 0ns
@@ -151,8 +151,8 @@ void Wire::answer(const Packet& request, Nanos entered, Nanos served, const Free
 
 // The guest runs on to each stamp that a look finds. If it is held up, the look finds an older one, which is
 // no better than those before. `time` is the daemon's, and moves past its looks.
-ptp::Sighting<HostTime> Wire::look_at_request(Nanos entered, Nanos& time, const Freeze& freeze) {
-  ptp::Sighting<HostTime> quickest{kVirtualStart + entered};
+ptp::ArrivalSample<HostTime> Wire::look_at_request(Nanos entered, Nanos& time, const Freeze& freeze) {
+  ptp::ArrivalSample<HostTime> quickest{kVirtualStart + entered};
   for (int look = 1; streamed_ && look <= kLooks; ++look) {
     const Nanos looked = time + kBetweenLooks;
     time = looked + freeze.at(kBeforeArrivalStamp, look);

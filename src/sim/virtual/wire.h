@@ -62,7 +62,7 @@ class Wire {
   void through_queue(Nanos entered, Direction direction, Deliver deliver);
   void carry(const Packet& request, Nanos now);
   void answer(const Packet& request, Nanos entered, Nanos served, const Freeze& freeze);
-  ptp::Sighting<HostTime> look_at_request(Nanos entered, Nanos& time, const Freeze& freeze);
+  ptp::ArrivalSample<HostTime> look_at_request(Nanos entered, Nanos& time, const Freeze& freeze);
   Reply& post(Nanos left, const ptp::Message& message, std::uint64_t nonce);
   Nanos collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline);
   void look_at_sync(ptp::Exchange& exchange, const Span& refreshed, Nanos hidden);

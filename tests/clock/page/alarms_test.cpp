@@ -84,7 +84,7 @@ struct Past {
 
 std::ostream& operator<<(std::ostream& out, const Past& past) { return out << past.name; }
 
-// The hook holds an alarm, the lookout lifts it, and a responder raises one more.
+// The hook holds an alarm, the daemon's main thread lifts it, and a responder raises one more.
 void sleep_hook(Scene& scene) {
   scene.host_status().hold_alarm();
   scene.heed();

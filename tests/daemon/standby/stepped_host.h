@@ -2,7 +2,7 @@
 // fork copies the whole host.
 //
 // The responders are the product's own. The two main threads read the machine's files, so they have
-// stand-ins here, which do to the shared words what Lookout and Shift do.
+// stand-ins here, which do to the shared words what ReferenceMonitor and StandbySession do.
 #pragma once
 
 #include <list>

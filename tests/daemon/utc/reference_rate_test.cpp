@@ -19,7 +19,7 @@ class SteeredRate : public testing::Test {
     for (const Nanos end = raw_ + span; raw_ < end;) {
       raw_ += 50ms;
       gained_ += 50 * ppm;
-      rate_.note(sighting(), kDeclaredPpm, troubled, lasting_ppm_);
+      rate_.note(sample(), kDeclaredPpm, troubled, lasting_ppm_);
     }
   }
 
@@ -31,14 +31,14 @@ class SteeredRate : public testing::Test {
   }
 
   [[nodiscard]] double limit() const { return rate_.limit_ppm(kDeclaredPpm); }
-  [[nodiscard]] ReferenceRate::Sighting sighting() const {
+  [[nodiscard]] ReferenceRate::Sample sample() const {
     return {raw_ - 20ns, HostTime{raw_ + Nanos{std::llround(gained_)}}, raw_ + 20ns};
   }
 
   Nanos raw_ = 100s;
   double gained_ = 0;
   double lasting_ppm_ = NAN;
-  ReferenceRate rate_{sighting()};
+  ReferenceRate rate_{sample()};
 };
 
 TEST_F(SteeredRate, GuestsAllowForBothRatesUntilTheSlewEnds) {
@@ -118,7 +118,7 @@ TEST_F(SteeredRate, GuestsAllowForASlewWhoseTroubleEndsWithTwoLooksAtOnce) {
   break_to(40, 0s);
   raw_ += 100us;
   gained_ += 4;
-  rate_.note(sighting(), kDeclaredPpm, true, lasting_ppm_);
+  rate_.note(sample(), kDeclaredPpm, true, lasting_ppm_);
   run(40, 50ms);
   EXPECT_GE(limit(), 21);
 }

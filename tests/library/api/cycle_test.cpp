@@ -681,8 +681,8 @@ TEST_F(CycleInALoop, GivesANewEdgeAfterASignal) {
 }
 
 // The clock is first set just before a tick. The loop is away for longer.
-void expect_the_tick_between_glances(Nanos period, Nanos away,
-                                     int (*come_back)(const OpenCycle&, cotime_tick&)) {
+void expect_the_tick_between_polls(Nanos period, Nanos away,
+                                   int (*come_back)(const OpenCycle&, cotime_tick&)) {
   Rig rig;
   const Handle clock = rig.open();
   const OpenCycle cycle = open_cycle(clock, period, 0h, 1us);
@@ -695,20 +695,20 @@ void expect_the_tick_between_glances(Nanos period, Nanos away,
   EXPECT_EQ(Nanos{tick.deadline_ns}, 10h);
 }
 
-TEST(CycleAtBoot, GivesALoopTheTickThatFellBetweenTwoGlances) {
-  expect_the_tick_between_glances(1h, 100ms, [](const OpenCycle& cycle, cotime_tick& tick) {
+TEST(CycleAtBoot, GivesALoopTheTickThatFellBetweenTwoPolls) {
+  expect_the_tick_between_polls(1h, 100ms, [](const OpenCycle& cycle, cotime_tick& tick) {
     return cotime_cycle_wait(cycle.get(), &tick);
   });
 }
 
 TEST(CycleAtBoot, AndSoToAFasterLoop) {
-  expect_the_tick_between_glances(50ms, 50ms, [](const OpenCycle& cycle, cotime_tick& tick) {
+  expect_the_tick_between_polls(50ms, 50ms, [](const OpenCycle& cycle, cotime_tick& tick) {
     step_or_sleep(cycle, tick);
     return step_or_sleep(cycle, tick);
   });
 }
 
-TEST_F(CycleInALoop, GetsATickFromBetweenTwoGlancesThoughTheEpochHasChanged) {
+TEST_F(CycleInALoop, GetsATickFromBetweenTwoPollsThoughTheEpochHasChanged) {
   ASSERT_EQ(minutes_to_ring(), 40);
   rig.mark();
   ASSERT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
@@ -736,9 +736,9 @@ TEST(CycleAtBoot, RingsForTheFirstTickAfterTheClockIsSet) {
   const OpenCycle cycle = open_cycle(clock, 1h, 0h, 1us);
   pollfd bell{cotime_cycle_fd(cycle.get()), POLLIN, 0};
   cotime_tick tick{};
-  for (int glance = 0; glance < 3; ++glance) {
+  for (int polls = 0; polls < 3; ++polls) {
     rig.advance(100ms);
-    if (glance == 2) rig.set(HostTime{10h - 20ms});
+    if (polls == 2) rig.set(HostTime{10h - 20ms});
     ASSERT_EQ(::poll(&bell, 1, 10'000), 1);
     ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
     EXPECT_EQ(tick.deadline_ns, 0);

@@ -1,4 +1,4 @@
-// The agent's machine against a responder's glances, in a world that each test scripts.
+// The agent's machine against a responder's polls, in a world that each test scripts.
 #include "servo/rounds/agent_machine.h"
 
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 
 #include <functional>
 
-#include "servo/rounds/glances.h"
+#include "servo/rounds/polling.h"
 #include "support/known_bug.h"
 
 namespace cotime::rounds {
@@ -20,7 +20,7 @@ struct Tally {
   int rounds = 0;
   int sent = 0;
   int served = 0;  // Rounds.
-  int glances = 0;
+  int polls = 0;
   Nanos spun{};
 };
 
@@ -80,19 +80,19 @@ class World {
 
   void pass(Nanos time) {
     const HostTime end = now + time;
-    for (glance_ = std::max(glance_, now); daemon_runs && glance_ <= end;) glance();
+    for (poll_ = std::max(poll_, now); daemon_runs && poll_ <= end;) poll();
     now = end;
   }
 
-  void glance() {
-    now = glance_;
-    ++tally_.glances;
-    if (next_multiple(now, kTick) != next_multiple(last_glance_, kTick)) published = now;
-    last_glance_ = now;
+  void poll() {
+    now = poll_;
+    ++tally_.polls;
+    if (next_multiple(now, kTick) != next_multiple(last_poll_, kTick)) published = now;
+    last_poll_ = now;
     if (std::exchange(knocked_, false)) heard_ = now;
     const HostTime due = appointment_.follow([this] { return booking.next_round; }, heard_, now);
     const Schedule schedule{{&due, 1}, host.least_period / kPlace};
-    glance_ = schedule.listens(now) ? now + 10us : schedule.next_glance(now) + daemon_latency;
+    poll_ = schedule.listens(now) ? now + 10us : schedule.next_poll(now) + daemon_latency;
   }
 
   void end_round(const Sleep& sleep) {
@@ -112,7 +112,7 @@ class World {
   Action perform(const Exchange& exchange) {
     ++tally_.sent;
     knocked_ = true;
-    const Nanos wait = agent_.samples().empty() ? std::max(glance_ - now, 0ns) : 0ns;
+    const Nanos wait = agent_.samples().empty() ? std::max(poll_ - now, 0ns) : 0ns;
     const bool answered = daemon_runs && wait < exchange.patience && answers();
     const RawTime sent = counter();
     const Nanos took = answered ? wait + 1us : exchange.patience;
@@ -137,8 +137,8 @@ class World {
   ptp::DiscardCounts discards_{};
   AgentMachine agent_;
   Appointment appointment_;
-  HostTime glance_{};
-  HostTime last_glance_{};
+  HostTime poll_{};
+  HostTime last_poll_{};
   HostTime heard_{};
   bool knocked_ = false;
   Sleep pending_;
@@ -155,7 +155,7 @@ TEST(AgentMachine, AtEveryRateARoundCostsOneWakeUpAndLittleOfTheDaemonsTime) {
     EXPECT_EQ(tally.served, 100);
     EXPECT_LE(tally.sent, 100 * Burst::kExchanges);
     EXPECT_LT(tally.spun / 100, 20us);
-    EXPECT_LE(tally.glances / 100, 15 + period / kTick);
+    EXPECT_LE(tally.polls / 100, 15 + period / kTick);
     EXPECT_LT(abs(world.now - start - 100 * period), 10us);
     EXPECT_EQ(world.booking.next_round.time_since_epoch() % period, world.host.phase);
   }

@@ -1,4 +1,4 @@
-#include "servo/rounds/glances.h"
+#include "servo/rounds/polling.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
@@ -13,40 +13,38 @@ using namespace std::chrono_literals;
 
 constexpr HostTime kStart = host_time(1'600'000 * kTick.count());
 
-HostTime next_glance(HostTime after, std::span<const HostTime> due) {
-  return Schedule{due}.next_glance(after);
-}
+HostTime next_poll(HostTime after, std::span<const HostTime> due) { return Schedule{due}.next_poll(after); }
 
 // How often a responder looks in that span, while one guest books as it pleases and sends nothing.
 template <class Booked>
-int glances_in(Nanos span, Booked booked) {
+int polls_in(Nanos span, Booked booked) {
   Appointment appointment;
   int count = 0;
   for (HostTime now = kStart; now < kStart + span; ++count) {
     const HostTime due = appointment.follow([&] { return booked(now); }, {}, now);
-    now = std::max(next_glance(now, {&due, 1}), now + 25us);
+    now = std::max(next_poll(now, {&due, 1}), now + 25us);
   }
   return count;
 }
 
-TEST(Glances, WithNothingBookedTheyComeAtEachTick) {
+TEST(Polling, WithNothingBookedTheyComeAtEachTick) {
   const std::vector<HostTime> none(3);
   for (HostTime now = kStart + 60us; now < kStart + 1s; now += kTick)
-    EXPECT_EQ(next_glance(now, none), now - 60us + kTick);
+    EXPECT_EQ(next_poll(now, none), now - 60us + kTick);
 }
 
-TEST(Glances, AResponderListensForAPunctualGuestAndSleepsBetweenLooksForALateOne) {
+TEST(Polling, AResponderListensForAPunctualGuestAndSleepsBetweenLooksForALateOne) {
   const std::vector<HostTime> due{kStart + 3ms};
-  EXPECT_EQ(next_glance(kStart, due), due[0]);
-  EXPECT_LE(next_glance(due[0] + 50us, due), due[0] + 50us + kShortestSleep);
+  EXPECT_EQ(next_poll(kStart, due), due[0]);
+  EXPECT_LE(next_poll(due[0] + 50us, due), due[0] + 50us + kShortestSleep);
   for (const Nanos late : {1ms, 4ms, 20ms}) {
-    const Nanos gap = next_glance(due[0] + late, due) - (due[0] + late);
+    const Nanos gap = next_poll(due[0] + late, due) - (due[0] + late);
     EXPECT_GT(gap, kShortestSleep);
     EXPECT_LT(gap, longest_spin(1));
   }
 }
 
-TEST(Glances, AResponderDoesNotListenForTheNextGuestsWhileOneIsKeptWaiting) {
+TEST(Polling, AResponderDoesNotListenForTheNextGuestsWhileOneIsKeptWaiting) {
   const auto listens = [](Nanos late) {
     const std::vector<HostTime> due{kStart + 1ms - late, kStart + 990us, kStart + 1010us};
     return Schedule{due}.listens(kStart + 1ms);
@@ -56,10 +54,10 @@ TEST(Glances, AResponderDoesNotListenForTheNextGuestsWhileOneIsKeptWaiting) {
   EXPECT_TRUE(listens(30s));
 }
 
-TEST(Glances, AResponderThatWakesLateLooksLessOftenButWithinAGuestsSpin) {
+TEST(Polling, AResponderThatWakesLateLooksLessOftenButWithinAGuestsSpin) {
   const std::vector<HostTime> due(24, kStart - 20ms);
   const auto gap = [&](Nanos latency) {
-    return Schedule{.appointments = due, .latency = latency}.next_glance(kStart) - kStart;
+    return Schedule{.appointments = due, .latency = latency}.next_poll(kStart) - kStart;
   };
   EXPECT_GT(gap(200us), 2 * gap(0us));
   EXPECT_LT(gap(kTick), longest_spin(24));
@@ -82,7 +80,7 @@ Lingered linger_for(Linger& linger, HostTime& now, Nanos gap) {
   return lingered;
 }
 
-TEST(Glances, AResponderLingersOnlyWhileGuestsComeOnEachOthersHeels) {
+TEST(Polling, AResponderLingersOnlyWhileGuestsComeOnEachOthersHeels) {
   Linger linger;
   HostTime now = kStart;
   for (int change = 0; change < 2; ++change) {
@@ -93,7 +91,7 @@ TEST(Glances, AResponderLingersOnlyWhileGuestsComeOnEachOthersHeels) {
   }
 }
 
-TEST(Glances, NobodyLingersForGuestsThatAreNotDueOrWhenShortOfCpuTime) {
+TEST(Polling, NobodyLingersForGuestsThatAreNotDueOrWhenShortOfCpuTime) {
   const auto longest = [](HostTime due, Nanos latency = {}) {
     const std::vector<HostTime> crowd(1000, due);
     return Schedule{.appointments = crowd, .latency = latency}.longest_linger(kStart);
@@ -105,12 +103,12 @@ TEST(Glances, NobodyLingersForGuestsThatAreNotDueOrWhenShortOfCpuTime) {
     EXPECT_EQ(longest(due), 0us);
 }
 
-TEST(Glances, APausedGuestIsForgotten) {
+TEST(Polling, APausedGuestIsForgotten) {
   const auto paused = [](HostTime) { return kStart; };
-  EXPECT_LT(glances_in(60s, paused), 60s / kTick + 500);
+  EXPECT_LT(polls_in(60s, paused), 60s / kTick + 500);
 }
 
-TEST(Glances, NoControllerIsInterruptedForAPunctualGuestOrAPausedOne) {
+TEST(Polling, NoControllerIsInterruptedForAPunctualGuestOrAPausedOne) {
   const auto awaits = [](HostTime due) { return Schedule{{&due, 1}}.awaits(kStart); };
   EXPECT_TRUE(awaits(kStart - 2ms));
   EXPECT_TRUE(awaits(kStart - 300ms));
@@ -118,14 +116,14 @@ TEST(Glances, NoControllerIsInterruptedForAPunctualGuestOrAPausedOne) {
     EXPECT_FALSE(awaits(due));
 }
 
-TEST(Glances, AGuestThatKeepsBookingAndNeverComesCostsNoMoreThanAPausedOne) {
+TEST(Polling, AGuestThatKeepsBookingAndNeverComesCostsNoMoreThanAPausedOne) {
   for (const Nanos ahead : {-1ms, 0ms, 1ms}) {
     const auto always = [ahead](HostTime now) { return now + ahead; };
-    EXPECT_LT(glances_in(60s, always), 60s / kTick + 500);
+    EXPECT_LT(polls_in(60s, always), 60s / kTick + 500);
   }
 }
 
-TEST(Glances, ARequestEarnsAGuestItsNextBooking) {
+TEST(Polling, ARequestEarnsAGuestItsNextBooking) {
   Appointment appointment;
   const auto follow = [&](HostTime booked, HostTime heard, HostTime now) {
     return appointment.follow([booked] { return booked; }, heard, now);
@@ -138,18 +136,18 @@ TEST(Glances, ARequestEarnsAGuestItsNextBooking) {
   EXPECT_EQ(follow(kStart + 20ms, kStart + 12ms, kStart + 13ms), kStart + 20ms);
 }
 
-TEST(Glances, NoBookingKeepsAResponderFromItsNextTick) {
+TEST(Polling, NoBookingKeepsAResponderFromItsNextTick) {
   EXPECT_TRUE(rc::check([] {
     const auto any =
         rc::gen::oneOf(rc::gen::arbitrary<std::int64_t>(), rc::gen::element(INT64_MIN, INT64_MAX),
                        rc::gen::inRange(ns(kStart - 3 * kTick), ns(kStart + 3 * kTick)));
     const std::vector<HostTime> due{host_time(*any), host_time(*any)};
-    RC_ASSERT(next_glance(kStart, due) >= kStart);
-    RC_ASSERT(next_glance(kStart, due) <= kStart + kTick);
+    RC_ASSERT(next_poll(kStart, due) >= kStart);
+    RC_ASSERT(next_poll(kStart, due) <= kStart + kTick);
   }));
 }
 
-TEST(Glances, RespondersTakeTurnsButNoneCountsOnOneThatIsOverdue) {
+TEST(Polling, RespondersTakeTurnsButNoneCountsOnOneThatIsOverdue) {
   const auto turn = [](HostTime other) {
     return Schedule{}.next_turn(kStart + 1ms, {&other, 1}, kShortestSleep);
   };
@@ -158,7 +156,7 @@ TEST(Glances, RespondersTakeTurnsButNoneCountsOnOneThatIsOverdue) {
   EXPECT_EQ(turn(kStart), kStart + kTick);
 }
 
-TEST(Glances, ASecondResponderComesWhileAGuestThatTheFirstCouldNotServeStillSpins) {
+TEST(Polling, ASecondResponderComesWhileAGuestThatTheFirstCouldNotServeStillSpins) {
   const HostTime due = kStart + 3ms;
   const HostTime second = Schedule{{&due, 1}}.next_turn(kStart, {&due, 1}, kShortestSleep);
   EXPECT_GT(second, due);

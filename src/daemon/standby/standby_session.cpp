@@ -1,4 +1,4 @@
-#include "daemon/standby/shift.h"
+#include "daemon/standby/standby_session.h"
 
 #include <algorithm>
 #include <utility>
@@ -6,7 +6,7 @@
 #include "common/platform/file_facts.h"
 #include "common/platform/lease.h"
 #include "common/platform/lost_pages.h"
-#include "daemon/reference/lookout.h"
+#include "daemon/reference/reference_monitor.h"
 #include "monitor/duty.h"
 #include "protocol/regions/inquiry.h"
 #include "protocol/regions/ownership.h"
@@ -25,8 +25,8 @@ Options on_terms_of(const Briefing& briefing, Options options) {
 
 // The sleep hook holds the guests' alarms by itself, and only a daemon lifts them. So the standby has no use
 // for its notice.
-Shift::Shift(Options options, int priority, const Briefing& briefing, platform::FaultPoints& faults,
-             const std::shared_ptr<SourceAnswers>& answers)
+StandbySession::StandbySession(Options options, int priority, const Briefing& briefing,
+                               platform::FaultPoints& faults, const std::shared_ptr<SourceAnswers>& answers)
     : options_(on_terms_of(briefing, std::move(options))),
       faults_(faults),
       reference_(options_.reference),
@@ -42,7 +42,7 @@ Shift::Shift(Options options, int priority, const Briefing& briefing, platform::
   responders_.emplace(options_, priority, reference_, port_table(), faults, answers);
 }
 
-PortTable Shift::port_table() {
+PortTable StandbySession::port_table() {
   if (!ring_ || (ring_->replaced() && exists(ring_->path()))) {
     ring_ = std::make_shared<const platform::Mapping>(regions::map_unchecked<transport::RingRegion>(
         regions::ring_path(options_.regions), platform::Access::kWrite));
@@ -57,19 +57,19 @@ PortTable Shift::port_table() {
   return table;
 }
 
-void Shift::adopt(const std::vector<BriefedGuest>& guests) {
+void StandbySession::adopt(const std::vector<BriefedGuest>& guests) {
   guests_ = guests;
   responders_->adopt(port_table());
 }
 
 // A daemon cannot dismiss a standby whose notes have been deleted, and one of 0.7.0 knows of none.
-bool Shift::is_over() const {
+bool StandbySession::is_over() const {
   const ino_t named = platform::facts_of(regions::notes_path(options_.regions)).st_ino;
   return reference_.news().notes->duty.terms != reference_.news().terms ||
          (named != 0 && named != platform::facts_of(notes_file_).st_ino);
 }
 
-void Shift::look() {
+void StandbySession::look() {
   reference_.mend();
   look_at_machine();
   if (std::exchange(lost_pages_, platform::lost_pages()) != lost_pages_) {
@@ -86,7 +86,7 @@ void Shift::look() {
 
 // It does not leave this to the daemon, which may be about to die. Nothing is served after a trouble until a
 // daemon has looked too, so one that has begun since the last look covers what this one finds.
-void Shift::look_at_machine() {
+void StandbySession::look_at_machine() {
   Reference::News& news = reference_.news();
   const std::uint32_t troubles = news.notes->duty.standing.load().troubles;
   const platform::MachineNews found = machine_.look(false);
@@ -97,7 +97,7 @@ void Shift::look_at_machine() {
 }
 
 // A guest that still has a removed region may not be found and marked there, so it is served no more.
-void Shift::follow_removals() {
+void StandbySession::follow_removals() {
   std::set<std::uint64_t> removed;
   for (const BriefedGuest& guest : guests_) {
     if (guest.member.mapping->replaced()) removed.insert(guest.member.serial);
@@ -105,7 +105,7 @@ void Shift::follow_removals() {
   if (std::exchange(removed_, removed) != removed) responders_->adopt(port_table());
 }
 
-void Shift::answer_inquiries() const {
+void StandbySession::answer_inquiries() const {
   for (const std::string& name : regions::open_inquiries(options_.regions)) {
     const auto guest = std::ranges::find_if(guests_, [&](const BriefedGuest& each) {
       return each.member.name == name && !removed_.contains(each.member.serial);

@@ -11,11 +11,11 @@
 
 namespace cotime::host {
 
-class Shift {
+class StandbySession {
  public:
   // `priority` is the highest that the responders may take.
-  Shift(Options options, int priority, const Briefing& briefing, platform::FaultPoints& faults,
-        const std::shared_ptr<SourceAnswers>& answers);
+  StandbySession(Options options, int priority, const Briefing& briefing, platform::FaultPoints& faults,
+                 const std::shared_ptr<SourceAnswers>& answers);
 
   [[nodiscard]] bool has_terms_of(const Briefing& briefing) const {
     return briefing.terms.word == reference_.news().terms;

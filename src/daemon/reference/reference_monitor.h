@@ -19,18 +19,18 @@ namespace cotime::host {
 // Between two looks of the daemon's main thread.
 constexpr Nanos kTickPeriod = std::chrono::milliseconds{250};
 
-// The kernel announces a withdrawn TSC to no unprivileged program. Each glance costs a wake-up, which
+// The kernel announces a withdrawn TSC to no unprivileged program. Each poll costs a wake-up, which
 // is 0.2% of a core at this pace (journal/moving-tscs.md).
-constexpr Nanos kGlancePeriod = std::chrono::milliseconds{50};
+constexpr Nanos kMachinePollPeriod = std::chrono::milliseconds{50};
 
 [[nodiscard]] records::ReferenceState trouble_in(const platform::MachineNews& news);
 
 // For when a CPU has come online, which can move the TSCs of VMs.
 void mark_vms(const std::filesystem::path& regions, const PortTable& port_table);
 
-class Lookout {
+class ReferenceMonitor {
  public:
-  Lookout(const Options& options, Reference& reference, std::uint64_t host_id);
+  ReferenceMonitor(const Options& options, Reference& reference, std::uint64_t host_id);
 
   // As StopSignal::wait(), until CLOCK_MONOTONIC reads `end`. While there are VMs, it also ends as soon as it
   // is stirred: when the kernel may have moved their TSCs.
@@ -45,7 +45,7 @@ class Lookout {
   void hear(const SourceAnswers& answers);
 
   // Tells newcomers what the last look found.
-  void welcome(std::span<const Member> newcomers);
+  void tell_newcomers(std::span<const Member> newcomers);
 
  private:
   void tell(const Member& member) const;

@@ -1,4 +1,4 @@
-#include "daemon/reference/lookout.h"
+#include "daemon/reference/reference_monitor.h"
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -30,8 +30,8 @@ std::uint64_t terms_of(std::uint64_t timescale, double steering_limit_ppm) {
   return transport::identity_of(fmt::format("{}/{}", timescale, steering_limit_ppm)) | 1U;
 }
 
-ReferenceRate::Sighting sighting_of(const Reference& reference) {
-  std::array<ReferenceRate::Sighting, 4> tries;
+ReferenceRate::Sample sample_of(const Reference& reference) {
+  std::array<ReferenceRate::Sample, 4> tries;
   for (auto& each : tries)
     each = {read_clock(CLOCK_MONOTONIC_RAW), reference.now(), read_clock(CLOCK_MONOTONIC_RAW)};
   return std::ranges::min(tries, {}, [](const auto& each) { return each.after - each.before; });
@@ -39,7 +39,7 @@ ReferenceRate::Sighting sighting_of(const Reference& reference) {
 
 ReferenceRate first_rate(const Reference& reference, std::uint64_t timescale) {
   const auto noted = reference.news().notes->rate.read();
-  return noted && noted->timescale == timescale ? noted->rate : ReferenceRate{sighting_of(reference)};
+  return noted && noted->timescale == timescale ? noted->rate : ReferenceRate{sample_of(reference)};
 }
 
 }  // namespace
@@ -58,7 +58,7 @@ void mark_vms(const std::filesystem::path& regions, const PortTable& port_table)
   spdlog::warn("a CPU came online, which can move the TSCs of VMs; they are marked");
 }
 
-Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t host_id)
+ReferenceMonitor::ReferenceMonitor(const Options& options, Reference& reference, std::uint64_t host_id)
     : suspend_notice_(suspend_notice(options.regions)),
       reference_(reference),
       machine_(suspend_notice_, platform::MachineWatch::Cpus::kWatched),
@@ -69,16 +69,16 @@ Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t hos
   static_cast<void>(measured_tick_scale());
 }
 
-bool Lookout::wait(const platform::StopSignal& stop, Nanos end, int also) const {
-  const Nanos glance = serves_vms_ ? kGlancePeriod : Nanos::max();
-  while (!stop.wait(std::clamp(end - read_clock(CLOCK_MONOTONIC), Nanos::zero(), glance), also)) {
+bool ReferenceMonitor::wait(const platform::StopSignal& stop, Nanos end, int also) const {
+  const Nanos next_poll = serves_vms_ ? kMachinePollPeriod : Nanos::max();
+  while (!stop.wait(std::clamp(end - read_clock(CLOCK_MONOTONIC), Nanos::zero(), next_poll), also)) {
     pollfd other{.fd = also, .events = POLLIN};
     if (read_clock(CLOCK_MONOTONIC) >= end || machine_.stirred() || ::poll(&other, 1, 0) != 0) return false;
   }
   return true;
 }
 
-void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet) {
+void ReferenceMonitor::look(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet) {
   const platform::MachineNews news = machine_.look(!folder_is_quiet);
   reference_.mend();
   const bool new_timescale = timescale_.update();
@@ -96,7 +96,7 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool fo
   info.read_time = reference_.read_time();
   info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
   const bool untroubled = trouble_ == ReferenceState::kFine && info.reference == ReferenceState::kFine;
-  info.tick = ticks_.note(sight_tsc(), info.reference_on_tsc == 1 && untroubled);
+  info.tick = ticks_.note(sample_tsc(), info.reference_on_tsc == 1 && untroubled);
   serves_vms_ = false;
   for (const Member& member : port_table.members) {
     tell(member);
@@ -110,14 +110,14 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table, bool fo
   if (news.cpu_started) mark_vms(suspend_notice_.parent_path(), port_table);
 }
 
-void Lookout::hear(const SourceAnswers& answers) {
+void ReferenceMonitor::hear(const SourceAnswers& answers) {
   if (const auto answer = answers.read(); answer && !reference_.is_device())
     lasting_ppm_ = answer->lasting_ppm;
 }
 
-void Lookout::measure_steering(records::HostInfo& info) {
+void ReferenceMonitor::measure_steering(records::HostInfo& info) {
   const bool troubled = info.reference != ReferenceState::kFine || trouble_ != ReferenceState::kFine;
-  rate_.note(sighting_of(reference_), declared_ppm_, troubled, lasting_ppm_);
+  rate_.note(sample_of(reference_), declared_ppm_, troubled, lasting_ppm_);
   reference_.news().notes->rate.write({timescale_.id(), rate_});
   info.steering_limit_ppm = rate_.limit_ppm(declared_ppm_);
   info.steering_ppm = rate_.present().ppm;
@@ -125,7 +125,7 @@ void Lookout::measure_steering(records::HostInfo& info) {
   info.steering_lag_ppm = rate_.lag_ppm();
 }
 
-void Lookout::welcome(std::span<const Member> newcomers) {
+void ReferenceMonitor::tell_newcomers(std::span<const Member> newcomers) {
   for (const Member& member : newcomers) {
     tell(member);
     serves_vms_ = serves_vms_ || !is_process(member);
@@ -133,7 +133,7 @@ void Lookout::welcome(std::span<const Member> newcomers) {
 }
 
 // It also mends what a guest has written over, which would otherwise outlast that guest's reboot.
-void Lookout::tell(const Member& member) const {
+void ReferenceMonitor::tell(const Member& member) const {
   records::HostStatus& host_status = member.region().host_status;
   const records::Signal signal = host_status.signal();
   if (const std::int64_t own = records::own_namespace_word(); host_status.namespace_word != own)

@@ -1,4 +1,4 @@
-#include "servo/rounds/glances.h"
+#include "servo/rounds/polling.h"
 
 #include <utility>
 
@@ -6,7 +6,7 @@ namespace cotime::rounds {
 namespace {
 
 // The CPU time of a wake-up on a busy core, with a look at the lanes.
-constexpr double kGlanceCostNs = 25'000;
+constexpr double kPollCostNs = 25'000;
 
 // No guest on an idle host comes later.
 constexpr Nanos kBusy{1'000'000};
@@ -18,14 +18,14 @@ constexpr int kLingerMemory = 16;
 }  // namespace
 
 // A guest's times are compared before they are subtracted.
-HostTime Schedule::next_glance(HostTime after) const {
-  HostTime glance = next_multiple(after, kTick);
+HostTime Schedule::next_poll(HostTime after) const {
+  HostTime poll = next_multiple(after, kTick);
   Nanos least_late = kUnbounded;
   bool busy = false;
   double arrivals_per_ns = 0;
   for (const HostTime due : appointments) {
     if (due >= after) {
-      glance = std::min(glance, due);
+      poll = std::min(poll, due);
     } else if (due > HostTime{}) {
       least_late = std::min(least_late, after - due);
       busy = busy || (after - due > kBusy && after - due < kRest);
@@ -33,13 +33,13 @@ HostTime Schedule::next_glance(HostTime after) const {
     }
   }
   // Where one guest is kept waiting for its core, so are the next, and listening for them would be in vain.
-  if (busy) glance = std::max(glance, after + kShortestSleep);
+  if (busy) poll = std::max(poll, after + kShortestSleep);
   if (!busy && least_late < kShortestSleep) return after;
-  if (least_late == kUnbounded) return glance;
-  Nanos gap{std::llround(std::sqrt(2 * (kGlanceCostNs + real(latency)) / arrivals_per_ns))};
+  if (least_late == kUnbounded) return poll;
+  Nanos gap{std::llround(std::sqrt(2 * (kPollCostNs + real(latency)) / arrivals_per_ns))};
   // A guest that is only busy must not have given up before the next.
   if (least_late < kRest) gap = std::min(gap, longest_spin(guests) / 2);
-  return std::min(glance, after + std::max(gap, kShortestSleep));
+  return std::min(poll, after + std::max(gap, kShortestSleep));
 }
 
 bool Schedule::awaits(HostTime now) const {
@@ -54,15 +54,15 @@ Nanos Schedule::longest_linger(HostTime now) const {
 }
 
 HostTime Schedule::next_turn(HostTime now, std::span<const HostTime> promised, Nanos apart) const {
-  HostTime turn = next_glance(now);
+  HostTime turn = next_poll(now);
   for (const HostTime other : promised) {
     if (other > now && other <= turn + apart)
-      turn = std::max({turn, next_glance(other + Nanos{1}), other + apart});
+      turn = std::max({turn, next_poll(other + Nanos{1}), other + apart});
   }
   return turn;
 }
 
-// A guest that comes during a linger has been saved a gap between glances.
+// A guest that comes during a linger has been saved a gap between polls.
 bool Linger::goes_on(HostTime now, HostTime last_reply, Nanos longest) {
   if (std::exchange(lull_, last_reply) != last_reply) {
     saved_ =
