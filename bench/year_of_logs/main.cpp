@@ -22,10 +22,10 @@ Nanos write_year(const std::filesystem::path& log, std::int64_t dropouts, std::m
   const Nanos boot = utc_now() - kYear - 1h;
   records::GuestReport report{.status = 2, .error = 300ns, .epoch = 1, .first_agent_id = random()};
   report.unconfirmed.fill(1);
-  std::vector<events::Sighting> sightings;
+  std::vector<events::GuestSample> samples;
   const auto look = [&](Nanos time) {
     report.time = report.paired_host = HostTime{time};
-    sightings.push_back(events::Sighting::of(report, {boot + time, report.time, report.epoch}));
+    samples.push_back(events::GuestSample::of(report, {boot + time, report.time, report.epoch}));
   };
   const auto up_to = [&](Nanos most) {
     return Nanos{std::uniform_int_distribution{0L, most.count()}(random)};
@@ -52,7 +52,7 @@ Nanos write_year(const std::filesystem::path& log, std::int64_t dropouts, std::m
   }
   look(kYear);
   events::append_events(log, lines, std::size_t{256} << 10U);
-  extend_record(events::record_file(log), sightings);
+  extend_record(events::record_file(log), samples);
   return report.outside_synced;
 }
 

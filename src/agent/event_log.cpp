@@ -36,7 +36,7 @@ class EventLog final : public Service {
         name_(context.options.name),
         changes_(context.inherited),
         writer_(disk_of(context.options.state, context.pacer)) {}
-  ~EventLog() override { look(); }
+  ~EventLog() override { poll(); }
 
   void on_round(const RoundRecord& round) override {
     for (nlohmann::json& event : changes_.observe(round.report, round.recent, round.samples)) {
@@ -52,7 +52,7 @@ class EventLog final : public Service {
 
   void tick() override {
     writer_.collect();
-    look();
+    poll();
     if (write_from_ > read_clock(CLOCK_MONOTONIC) || waits_for_the_crowd()) return;
     write_from_.reset();
     writer_.write();
@@ -79,7 +79,7 @@ class EventLog final : public Service {
   }
 
   // The record follows the log.
-  void look() {
+  void poll() {
     if (const records::GuestReport newest = context_.report(); !events::has_news(logged_, newest))
       record(newest);
   }
@@ -101,10 +101,10 @@ class EventLog final : public Service {
 
   void record(const records::GuestReport& report) {
     const auto now = events::Moment::now([this] { return reference_now(); });
-    events::Sighting sighting = events::Sighting::of(report, now);
+    events::GuestSample sample = events::GuestSample::of(report, now);
     if (report.rounds == 0 || events::has_news(report, context_.report()))
-      sighting.outside = events::Reason::kNone;
-    writer_.add_sighting(name_, std::move(sighting));
+      sample.outside = events::Reason::kNone;
+    writer_.add_sample(name_, std::move(sample));
   }
 
   const ServiceContext& context_;

@@ -33,7 +33,7 @@
 #include "protocol/regions/ownership.h"
 #include "protocol/transport/identity.h"
 #include "servo/rounds/timetable.h"
-#include "storage/events/roll.h"
+#include "storage/events/guest_count.h"
 
 namespace cotime::host {
 namespace {

@@ -15,9 +15,9 @@
 #include "protocol/regions/allow_list.h"
 #include "protocol/regions/entries.h"
 #include "storage/events/files.h"
+#include "storage/events/guest_count.h"
 #include "storage/events/handover.h"
 #include "storage/events/ledger.h"
-#include "storage/events/roll.h"
 #include "storage/events/verdict.h"
 
 namespace cotime::host {
@@ -25,12 +25,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr auto kPaceOfRecords = std::chrono::milliseconds{3500};  // Every fourth look.
+constexpr auto kPaceOfRecords = std::chrono::milliseconds{3500};  // Every fourth poll.
 constexpr std::size_t kMostBytesForAGuest = std::size_t{256} << 10;
 constexpr std::ptrdiff_t kMostWaitingFacts = 512;  // A dropout gives up to four.
 // At a boot of the host, all of its guests seem to have left.
 constexpr std::size_t kMostLogs = transport::kMaxGuests + 256;
-constexpr int kLooksToATidying = 4;
+constexpr int kPollsToATidying = 4;
 
 void log_facts(const fs::path& log, const events::Writer::Texts& entries) {
   std::vector<events::Fact> facts;
@@ -123,11 +123,11 @@ void add_regions(std::vector<GuestView>& guests, std::vector<GuestView> more) {
   std::ranges::move(more, std::back_inserter(guests));
 }
 
-// What has no guest's name is the host's own: the dropouts of UTC, and the roll.
+// What has no guest's name is the host's own: the dropouts of UTC, and the guest count.
 events::Writer::Disk disk_of(const fs::path& logs) {
   return {[logs](const auto& guest, const auto& facts) { log_facts(events::log_folder(logs, guest), facts); },
           [logs](const auto& guest) {
-            return guest.empty() ? events::roll_file(logs)
+            return guest.empty() ? events::guest_count_file(logs)
                                  : events::record_file(events::log_folder(logs, guest));
           },
           kPaceOfRecords, kMostWaitingFacts};
@@ -142,7 +142,7 @@ class EventLog final : public Service {
         handover_(context.options.regions),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-  // A guest may come and go between two looks.
+  // A guest may come and go between two polls.
   void guests_changed() override {
     const std::scoped_lock lock(joining_);
     add_regions(joined_, context_.guests());
@@ -156,12 +156,12 @@ class EventLog final : public Service {
     std::unique_lock lock(mutex);
     std::condition_variable_any stopped;
     while (!stop.stop_requested()) {
-      look();
+      poll();
       point_to_logs();
       writer_.write();
-      stopped.wait_for(lock, stop, events::kLookPeriod, [] { return false; });
+      stopped.wait_for(lock, stop, events::kPollPeriod, [] { return false; });
     }
-    look();
+    poll();
   }
 
   // The tool names a host by its regions, and has to find the logs from there, with or without a daemon.
@@ -178,7 +178,7 @@ class EventLog final : public Service {
     return;  // The tool can still be given the state folder.
   }
 
-  void look() {
+  void poll() {
     writer_.collect();
     timescales_.note(events::Moment::now(context_.reference));
     std::unique_lock lock(joining_);
@@ -187,52 +187,52 @@ class EventLog final : public Service {
     std::vector<GuestView> before = std::exchange(guests_, context_.monitored());
     add_regions(before, std::move(joined));
     note_arrivals(before);
-    call_roll(before);
-    if (looks_ == 0 || called_ - looked_ >= 2 * events::kLookPeriod) {
+    count_guests(before);
+    if (polls_ == 0 || called_ - polled_ >= 2 * events::kPollPeriod) {
       for (auto& [name, watch] : watches_) watch.note_gap(utc_now());
     }
-    if (looks_ == 0 || !std::ranges::equal(before, guests_, {}, &GuestView::region, &GuestView::region))
+    if (polls_ == 0 || !std::ranges::equal(before, guests_, {}, &GuestView::region, &GuestView::region))
       follow_guests(before);
     for (const GuestView& guest : guests_) {
-      auto look = look_at(guest);
-      look.now.boot.guest_came = arrivals_[guest.name];
+      auto snapshot = snapshot_of(guest);
+      snapshot.now.boot.guest_came = arrivals_[guest.name];
       events::Watch& watch = watches_[guest.name];
-      log(guest.name, guest.deleted ? watch.observe_deleted(look) : watch.observe(look));
-      writer_.add_sighting(guest.name, look.sighting(guest.deleted));
+      log(guest.name, guest.deleted ? watch.observe_deleted(snapshot) : watch.observe(snapshot));
+      writer_.add_sample(guest.name, snapshot.sample(guest.deleted));
     }
     tidy();
     copy_utc_dropouts();
     handover_.keep(watches_, writer_, timescales_);
   }
 
-  [[nodiscard]] events::Look look_at(const GuestView& guest) const {
-    auto look = events::Look::at(guest.region->as<transport::GuestRegion>());
-    if (look.condition.report)
-      look.on_reports_timescale = timescales_.time_on(look.condition.report->epoch, look.now);
-    return look;
+  [[nodiscard]] events::GuestSnapshot snapshot_of(const GuestView& guest) const {
+    auto snapshot = events::GuestSnapshot::at(guest.region->as<transport::GuestRegion>());
+    if (snapshot.condition.report)
+      snapshot.on_reports_timescale = timescales_.time_on(snapshot.condition.report->epoch, snapshot.now);
+    return snapshot;
   }
 
-  // A region may have been made a little before the look that missed it, or long before this daemon began.
-  void note_arrivals(std::vector<GuestView> since_last_look) {
-    const Nanos missed = utc_now() - (read_clock(CLOCK_BOOTTIME) - std::exchange(looked_, called_));
+  // A region may have been made a little before the poll that missed it, or long before this daemon began.
+  void note_arrivals(std::vector<GuestView> since_last_poll) {
+    const Nanos missed = utc_now() - (read_clock(CLOCK_BOOTTIME) - std::exchange(polled_, called_));
     const Nanos started = utc_now() - (read_clock(CLOCK_BOOTTIME) - context_.found.at);
-    add_regions(since_last_look, guests_);
+    add_regions(since_last_poll, guests_);
     std::optional<regions::ListedFiles> listed;
-    for (const GuestView& guest : since_last_look) {
+    for (const GuestView& guest : since_last_poll) {
       if (guest.deleted || arrivals_.contains(guest.name)) continue;
       const Nanos made = platform::birth_of(guest.region->path());
       arrivals_[guest.name] = made;
       if (!listed) listed.emplace(context_.options.regions);
       if (listed->has_lost_one_of(guest.region->path())) continue;  // Its applications may never have left.
-      const bool is_dated = looks_ == 0 || made != Nanos{};
-      writer_.add_sighting(guest.name, {.utc = is_dated ? std::min(made, missed) : missed,
-                                        .is_arrival = true,
-                                        .away_since = looks_ > 0 ? started : Nanos::max()});
+      const bool is_dated = polls_ == 0 || made != Nanos{};
+      writer_.add_sample(guest.name, {.utc = is_dated ? std::min(made, missed) : missed,
+                                      .is_arrival = true,
+                                      .away_since = polls_ > 0 ? started : Nanos::max()});
     }
   }
 
-  // `since_last_look` has all that were there at any time since then.
-  void call_roll(const std::vector<GuestView>& since_last_look) {
+  // `since_last_poll` has all that were there at any time since then.
+  void count_guests(const std::vector<GuestView>& since_last_poll) {
     std::set<std::string_view> names;
     const auto count_with = [&](const std::vector<GuestView>& guests) {
       for (const GuestView& guest : guests) names.insert(guest.name);
@@ -242,14 +242,15 @@ class EventLog final : public Service {
     const Nanos last_call = std::exchange(called_, read_clock(CLOCK_BOOTTIME));
     const Nanos now = utc_now();
     const Nanos gap = read_clock(CLOCK_BOOTTIME) - last_call;
-    const std::size_t all = count_with(since_last_look);
-    if (looks_ == 0)
-      writer_.add_sighting("", events::roll_call_by_folder({context_.found.unchanged_since, now - gap}, all));
+    const std::size_t all = count_with(since_last_poll);
+    if (polls_ == 0)
+      writer_.add_sample("",
+                         events::count_sample_by_folder({context_.found.unchanged_since, now - gap}, all));
     // A daemon that was held up may have missed a guest.
-    if (gap < 2 * events::kLookPeriod)
-      writer_.add_sighting("", events::roll_call({now - gap - events::kDatingError, now}, all));
+    if (gap < 2 * events::kPollPeriod)
+      writer_.add_sample("", events::count_sample({now - gap - events::kDatingError, now}, all));
     const Nanos unchanged_since = events::unchanged_since(context_.options.regions);
-    writer_.add_sighting("", events::roll_call_by_folder({unchanged_since, now}, present));
+    writer_.add_sample("", events::count_sample_by_folder({unchanged_since, now}, present));
     // After a crash, the next daemon can make up only for the time since the folder's last change.
     if (unchanged_since > now - 2 * gap) writer_.hurry("");
   }
@@ -263,7 +264,7 @@ class EventLog final : public Service {
         log(guest, {events::not_on_the_host(utc_now())});
       }
     }
-    if (looks_++ % kLooksToATidying != 0 || tidying_.valid()) return;
+    if (polls_++ % kPollsToATidying != 0 || tidying_.valid()) return;
     tidying_ = platform::run_detached([logs = logs_, present = names_in(guests_), before = kept_] {
       return tidy_logs(logs, present, before);
     });
@@ -294,17 +295,18 @@ class EventLog final : public Service {
     const std::set<std::string> present = names_in(guests_);
     std::set<const platform::Mapping*> regions;
     for (const GuestView& guest : guests_) regions.insert(guest.region.get());
-    // A guest may have had a fault since the last look, so its region is read once more before it is let go.
+    // A guest may have had a fault since the last poll, so its region is read once more before it is let go.
     for (const GuestView& left : before) {
       if (regions.contains(left.region.get())) continue;
-      const auto look = look_at(left);
+      const auto snapshot = snapshot_of(left);
       events::Watch& watch = watches_[left.name];
-      log(left.name, present.contains(left.name) ? watch.region_replaced(look) : watch.region_gone(look));
-      if (look.condition.report) {
-        writer_.add_sighting(left.name, {.utc = look.now.utc,
-                                         .account = look.sighting().account,
-                                         .boot = look.now.boot,
-                                         .has_left = !present.contains(left.name)});
+      log(left.name,
+          present.contains(left.name) ? watch.region_replaced(snapshot) : watch.region_gone(snapshot));
+      if (snapshot.condition.report) {
+        writer_.add_sample(left.name, {.utc = snapshot.now.utc,
+                                       .account = snapshot.sample().account,
+                                       .boot = snapshot.now.boot,
+                                       .has_left = !present.contains(left.name)});
       }
     }
     for (auto& [name, watch] : watches_) {
@@ -324,12 +326,12 @@ class EventLog final : public Service {
   events::Handover handover_;
   events::Watches watches_;
   events::Timescales timescales_;
-  std::vector<GuestView> guests_;  // At the last look.
+  std::vector<GuestView> guests_;  // At the last poll.
   std::mutex joining_;
   std::vector<GuestView> joined_ = context_.guests();  // All that were there at any change since.
-  std::uint64_t looks_ = 0;
-  Nanos called_ = context_.found.at;  // The roll, by CLOCK_BOOTTIME.
-  Nanos looked_ = called_;            // The call before that.
+  std::uint64_t polls_ = 0;
+  Nanos called_ = context_.found.at;  // The guest count, by CLOCK_BOOTTIME.
+  Nanos polled_ = called_;            // The call before that.
   std::map<std::string, Nanos> arrivals_;
   std::future<KeptLogs> tidying_;
   KeptLogs kept_;

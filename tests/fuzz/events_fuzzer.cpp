@@ -124,9 +124,9 @@ void watch_any_guest(Input& input) {
     // The guest can also choose the clock that is read for it.
     const events::Moment now{time + 500'000h, input.choice(8) == 1 ? input.any<HostTime>() : HostTime{time},
                              1};
-    const events::Look look{monitor::condition_of(*region, false, now.reference), now};
+    const events::GuestSnapshot look{monitor::condition_of(*region, false, now.reference), now};
     std::ranges::copy(lines_for(watch.observe(look), lines), std::back_inserter(lines));
-    extend(record, look.sighting());
+    extend(record, look.sample());
     for (const events::Stretch& stretch : record) {
       require(stretch.kind != events::Stretch::Kind::kSynced || stretch.period.until <= now.utc,
               "the future is never good");

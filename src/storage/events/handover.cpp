@@ -58,8 +58,8 @@ Watches Handover::take_over(Writer& writer) const {
     }
   }
   Watches watches;
-  const json roll = roll_.read(date);
-  for (const auto& [guest, next] : roll.items()) {
+  const json guest_count = guest_count_.read(date);
+  for (const auto& [guest, next] : guest_count.items()) {
     if (regions::is_guest_name(guest) && next.is_array() && next.size() == 2 &&
         std::ranges::all_of(next, &json::is_number_unsigned))
       watches.emplace(guest, Watch::LastSynced{{next[0], true, next[1]}, date});
@@ -76,7 +76,7 @@ Timescales Handover::last_timescales() const {
 void Handover::keep(const Watches& watches, const Writer& writer, const Timescales& timescales) try {
   std::vector<std::string> members;
   const auto object = [&] { return fmt::format("{{{}}}", fmt::join(std::exchange(members, {}), ",")); };
-  // Before the roll, which tells the next daemon that all up to now is accounted for.
+  // Before the guest count, which tells the next daemon that all up to now is accounted for.
   for (const auto& [guest, facts] : writer.unwritten())
     members.push_back(fmt::format(R"("{}":[{}])", guest, fmt::join(facts, ",")));
   backlog_.write(object());
@@ -85,10 +85,10 @@ void Handover::keep(const Watches& watches, const Writer& writer, const Timescal
     if (const auto& last = watch.last_synced())
       members.push_back(fmt::format(R"("{}":[{},{}])", guest, last->next.boot, last->next.number));
   }
-  ::futimens(roll_.write(object()).get(), nullptr);
+  ::futimens(guest_count_.write(object()).get(), nullptr);
   timescales_.write(json{{"origins", timescales.describe()}}.dump());
 } catch (const std::exception&) {
-  return;  // The next look tries again.
+  return;  // The next poll tries again.
 }
 
 }  // namespace cotime::events

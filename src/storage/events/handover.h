@@ -18,17 +18,17 @@ using Watches = std::map<std::string, Watch>;
 class Handover {
  public:
   explicit Handover(const std::filesystem::path& regions)
-      : roll_{regions / "last-seen"},
+      : guest_count_{regions / "last-seen"},
         backlog_{regions / "unlogged"},
         timescales_{regions / "last-timescales"} {}
 
   // Gives `writer` the facts that the disk may not have taken. Returns a watch for each guest that was SYNCED
-  // at the last daemon's last look, and so may have stopped or rebooted since.
+  // at the last daemon's last poll, and so may have stopped or rebooted since.
   [[nodiscard]] Watches take_over(Writer& writer) const;
 
   [[nodiscard]] Timescales last_timescales() const;
 
-  // Call it after each look, before `writer` writes.
+  // Call it after each poll, before `writer` writes.
   void keep(const Watches& watches, const Writer& writer, const Timescales& timescales = {});
 
  private:
@@ -41,7 +41,7 @@ class Handover {
     std::string kept;
   };
 
-  File roll_;
+  File guest_count_;
   File backlog_;
   File timescales_;
 };

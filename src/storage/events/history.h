@@ -48,9 +48,9 @@ struct History {
                                     const std::optional<std::string>& name, const Question& question);
 
 // A record is some seconds behind. This waits for one that still grows to reach the period's end, unless a
-// `look` at the guest shows that nothing has changed since.
+// `take_sample` at the guest shows that nothing has changed since.
 [[nodiscard]] std::vector<Stretch> await_record(const std::filesystem::path& file, const Question& question,
-                                                const std::function<Sighting()>& look = {},
+                                                const std::function<GuestSample()>& take_sample = {},
                                                 Nanos guest_came = {});
 
 }  // namespace cotime::events

@@ -10,10 +10,10 @@
 #include "protocol/regions/predecessors.h"
 #include "protocol/regions/regions.h"
 #include "storage/events/files.h"
+#include "storage/events/guest_count.h"
 #include "storage/events/handover.h"
 #include "storage/events/history.h"
 #include "storage/events/ledger.h"
-#include "storage/events/roll.h"
 
 namespace cotime::events {
 namespace {
@@ -22,15 +22,15 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 // The daemon logs once a second, and not at all while it is dead, which is the likeliest cause of a dropout.
-Look look_into(const fs::path& region) try {
+GuestSnapshot snapshot_of(const fs::path& region) try {
   if (region.empty()) return {};
   const auto mapping = regions::map_region<transport::GuestRegion>(region, platform::Access::kRead);
-  Look look = Look::at(mapping.as<transport::GuestRegion>());
-  if (const auto& report = look.condition.report;
-      report && !clock::names_timescale(report->epoch, look.now.timescale))
-    look.on_reports_timescale =
-        Handover(region.parent_path()).last_timescales().time_on(report->epoch, look.now);
-  return look.now.reference ? look : Look{};
+  GuestSnapshot snapshot = GuestSnapshot::at(mapping.as<transport::GuestRegion>());
+  if (const auto& report = snapshot.condition.report;
+      report && !clock::names_timescale(report->epoch, snapshot.now.timescale))
+    snapshot.on_reports_timescale =
+        Handover(region.parent_path()).last_timescales().time_on(report->epoch, snapshot.now);
+  return snapshot.now.reference ? snapshot : GuestSnapshot{};
 } catch (const std::runtime_error&) {
   return {};  // It has no region that can be read, so its log is all there is.
 }
@@ -38,12 +38,12 @@ Look look_into(const fs::path& region) try {
 std::vector<Incident> incidents_of(const fs::path& log, const fs::path& region, std::size_t last, Nanos since,
                                    const Periods& proved) {
   std::vector<Incident> lines = read_incidents(log, last, since);
-  const Look look = look_into(region);
-  std::vector<Fact> facts = Watch().observe(look);
+  const GuestSnapshot snapshot = snapshot_of(region);
+  std::vector<Fact> facts = Watch().observe(snapshot);
   for (Fact& fact : facts) {
-    fact.incident.logged_utc = look.now.utc;
+    fact.incident.logged_utc = snapshot.now.utc;
     // The daemon has watched the guest up to a boot that it has yet to log.
-    if (fact.first_synced > look.now.utc - 2 * kLookPeriod) fact.outside_since = Nanos::min();
+    if (fact.first_synced > snapshot.now.utc - 2 * kPollPeriod) fact.outside_since = Nanos::min();
   }
   if (!facts.empty()) std::ranges::move(lines_for(facts, lines, proved), std::back_inserter(lines));
   std::vector<Incident> incidents = standing(lines);
@@ -156,8 +156,8 @@ struct GuestHistory {
   Periods stays;
   Periods away;
   Periods before_its_files;
-  Periods before_rolls;
-  bool left_before_rolls = false;  // Or may have, and no daemon noticed at the time.
+  Periods before_counts;
+  bool left_before_counts = false;  // Or may have, and no daemon noticed at the time.
 };
 
 void add_incidents(GuestHistory& history, const std::string& guest, const std::vector<Incident>& incidents,
@@ -193,11 +193,11 @@ void add_incidents(GuestHistory& history, const std::string& guest, const std::v
 GuestHistory history_of(const std::string& guest, const fs::path& log, const fs::path& region,
                         const Question& question) {
   const auto record = await_record(
-      record_file(log), question, [&] { return look_into(region).sighting(); }, platform::birth_of(region));
+      record_file(log), question, [&] { return snapshot_of(region).sample(); }, platform::birth_of(region));
   GuestHistory history{.claims = claims_of(record)};
   for (const Stretch& stretch : record) {
     if (stretch.kind <= Stretch::Kind::kUnproved && stretch.tag == 0)
-      history.before_rolls.push_back(stretch.period);
+      history.before_counts.push_back(stretch.period);
   }
   const Periods proved = proved_in_last_pass(record);
   auto incidents = incidents_of(log, region, question.names_a_period() ? SIZE_MAX : question.last,
@@ -210,10 +210,10 @@ GuestHistory history_of(const std::string& guest, const fs::path& log, const fs:
   add_incidents(history, guest, incidents, question, has_left);
   const bool is_logged =
       !incidents.empty() && is_absence(incidents.back().cause) && incidents.back().key.number > 0;
-  history.left_before_rolls = (region.empty() || has_left) && !is_logged && !history.before_rolls.empty() &&
-                              std::ranges::none_of(record, [](const Stretch& one) {
-                                return one.kind == Stretch::Kind::kSynced && one.tag != 0;
-                              });
+  history.left_before_counts = (region.empty() || has_left) && !is_logged && !history.before_counts.empty() &&
+                               std::ranges::none_of(record, [](const Stretch& one) {
+                                 return one.kind == Stretch::Kind::kSynced && one.tag != 0;
+                               });
   history.away = times_away(record, incidents);
   const bool is_here = !region.empty() && !has_left;
   history.before_its_files = before_its_files(record, incidents, history.claims,
@@ -240,7 +240,7 @@ void for_each_index(std::size_t count, const std::function<void(std::size_t)>& w
 void end_stays_at_a_break(std::vector<GuestHistory>& histories, const Periods& recorded) {
   constexpr Nanos kShortestBreak = 10 * kDatingError;
   for (GuestHistory& guest : histories) {
-    if (!guest.left_before_rolls) continue;
+    if (!guest.left_before_counts) continue;
     Nanos seen = Nanos::min();
     for (const Claim& claim : guest.claims) {
       if (claim.rank > Claim::Rank::kLost) seen = std::max(seen, claim.period.until);
@@ -253,13 +253,14 @@ void end_stays_at_a_break(std::vector<GuestHistory>& histories, const Periods& r
 }
 
 // The regions show by themselves that nobody has come or gone since the daemon last wrote.
-std::vector<Stretch> await_roll(const fs::path& logs, const fs::path& regions, const Question& question) {
+std::vector<Stretch> await_guest_count(const fs::path& logs, const fs::path& regions,
+                                       const Question& question) {
   if (regions.empty() || question.has_orphans || regions::may_have_lost_a_vm(regions))
-    return await_record(roll_file(logs), question);
-  return await_record(roll_file(logs), question, [&] {
+    return await_record(guest_count_file(logs), question);
+  return await_record(guest_count_file(logs), question, [&] {
     const Nanos now = utc_now();
     const std::size_t guests = regions::guest_names(regions).size();
-    return roll_call_by_folder({unchanged_since(regions), now}, guests);
+    return count_sample_by_folder({unchanged_since(regions), now}, guests);
   });
 }
 
@@ -267,7 +268,8 @@ std::vector<Stretch> await_roll(const fs::path& logs, const fs::path& regions, c
 
 History host_history(const fs::path& logs, const fs::path& regions, const std::string& guest,
                      const Question& question) {
-  const auto roll = guest.empty() ? await_roll(logs, regions, question) : std::vector<Stretch>{};
+  const auto guest_count =
+      guest.empty() ? await_guest_count(logs, regions, question) : std::vector<Stretch>{};
   std::vector<std::string> guests = logged_guests(logs);
   if (!regions.empty()) std::ranges::copy(regions::guest_names(regions), std::back_inserter(guests));
   std::set<std::string> seen;
@@ -282,11 +284,11 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
   });
   History all;
   std::vector<Periods> stays;
-  Periods before_rolls;
+  Periods before_counts;
   for (const GuestHistory& history : histories)
-    std::ranges::copy(merged(history.before_rolls), std::back_inserter(before_rolls));
-  before_rolls = merged(std::move(before_rolls));
-  end_stays_at_a_break(histories, before_rolls);
+    std::ranges::copy(merged(history.before_counts), std::back_inserter(before_counts));
+  before_counts = merged(std::move(before_counts));
+  end_stays_at_a_break(histories, before_counts);
   for (std::size_t i = 0; i < guests.size(); ++i) {
     GuestHistory& history = histories[i];
     // A guest brings its last dropouts along from its last host.
@@ -298,16 +300,16 @@ History host_history(const fs::path& logs, const fs::path& regions, const std::s
       });
     }
     std::ranges::move(history.events, std::back_inserter(all.events));
-    // The roll will show whether it was there then.
-    history.stays = without(history.stays, without(history.before_its_files, before_rolls));
+    // The guest count will show whether it was there then.
+    history.stays = without(history.stays, without(history.before_its_files, before_counts));
     // The host is not asked about a guest that was away all the time, unless by its name.
     if (guest.empty() && !overlaps(history.stays, question.period)) continue;
     all.claims[guests[i]] = std::move(history.claims);
     stays.push_back(std::move(history.stays));
   }
   if (guest.empty() && question.names_a_period()) {
-    all.unknown_guests = with_unknown_guests(roll, stays, before_rolls, question.window());
-    // A period with no start begins with the roll.
+    all.unknown_guests = with_unknown_guests(guest_count, stays, before_counts, question.window());
+    // A period with no start begins with the guest count.
     std::erase_if(all.unknown_guests, [&](const Period& gap) {
       return gap.since == Nanos::min() && gap.until < question.window().until;
     });

@@ -10,7 +10,7 @@ Nanos length_until(const Incident& incident, Nanos utc) {
   return std::max(monitor::saturating_difference(HostTime{utc}, HostTime{incident.began_utc}), Nanos::zero());
 }
 
-// Two looks may date one moment so far apart, since the system clock is slewed between them.
+// Two polls may date one moment so far apart, since the system clock is slewed between them.
 constexpr Nanos kSlewed = std::chrono::milliseconds{100};
 
 bool start_together(const Incident& one, const Incident& other) {

@@ -21,11 +21,11 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-// The system clock is slewed by far less between two looks that follow each other.
+// The system clock is slewed by far less between two samples that follow each other.
 constexpr Nanos kLeastStep = 500ms;
 // But a standby may serve for days with nobody looking. Linux corrects that clock's rate by up to 500 ppm.
 constexpr int kSecondsToSlewOne = 2000;
-// A first look may date a stretch back to the look before it. Any earlier step would be unknown.
+// A first sample may date a stretch back to the sample before it. Any earlier step would be unknown.
 constexpr Nanos kFirstReach = 2s;
 
 constexpr std::string_view kRecord = "watched";
@@ -45,7 +45,7 @@ Reason reason_of(records::Cause cause) {
                                                      static_cast<std::uint64_t>(Reason::kAgentSilent) - 1));
 }
 
-std::optional<Sighting::Account> account_of(const records::GuestReport& report, const Moment& now) {
+std::optional<GuestSample::Account> account_of(const records::GuestReport& report, const Moment& now) {
   const bool synced = static_cast<monitor::State>(report.status) == monitor::State::kSynced;
   if (!now.reference || !is_sane(now.reference->time_since_epoch()) ||
       !clock::names_timescale(report.epoch, now.timescale) || report.time < HostTime{} ||
@@ -60,7 +60,7 @@ std::optional<Sighting::Account> account_of(const records::GuestReport& report, 
     return std::clamp(HostTime{clamped(Int128{ns(time)} + std::max(later, Nanos{}).count())}, HostTime{},
                       latest);
   };
-  Sighting::Account account{
+  GuestSample::Account account{
       .counts = {.run = report.first_agent_id ^ report.epoch,
                  .wrong_stretches = static_cast<std::uint32_t>(report.wrong.count),
                  .lapses = static_cast<std::uint32_t>(report.disruptions) +
@@ -82,8 +82,8 @@ std::optional<Sighting::Account> account_of(const records::GuestReport& report, 
     const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
     const int code = report.unconfirmed[(report.dropouts - age) % report.unconfirmed.size()];
     const HostTime confirmed = code == 0 ? HostTime{} : past(dropout.began) - (code - 1) * 1ms;
-    const Sighting::Span span{past(dropout.began), past(dropout.began, dropout.length),
-                              reason_of(dropout.cause), confirmed};
+    const GuestSample::Span span{past(dropout.began), past(dropout.began, dropout.length),
+                                 reason_of(dropout.cause), confirmed};
     if (dropout.length == kUnbounded && age == 0) {
       account.open_dropout = span;
     } else {
@@ -96,10 +96,10 @@ std::optional<Sighting::Account> account_of(const records::GuestReport& report, 
 // Adds what one account says beyond the record's end.
 class Extension {
  public:
-  // `waiting_since` is a kLook's first, an unwatched boot, or else this look. A first account reaches back
-  // from there.
-  Extension(std::vector<Stretch>& stretches, const Sighting::Account& account, Nanos offset, bool has_passes,
-            const Stretch& waiting_since)
+  // `waiting_since` is a kLastSample's first, an unwatched boot, or else this sample. A first account reaches
+  // back from there.
+  Extension(std::vector<Stretch>& stretches, const GuestSample::Account& account, Nanos offset,
+            bool has_passes, const Stretch& waiting_since)
       : stretches_(stretches),
         account_(account),
         last_(newest()),
@@ -116,12 +116,12 @@ class Extension {
     const HostTime start = reached_;
     const std::uint32_t newly_wrong = account_.counts.wrong_stretches - last_.counts.wrong_stretches;
     const bool ended_one = !account_.dropouts.empty() && account_.dropouts.back().until > start;
-    // If the counts have changed, or the last look presumed a dropout, the report must date one.
+    // If the counts have changed, or the last sample presumed a dropout, the report must date one.
     const bool adds_up = ended_one || account_.open_dropout ||
                          (account_.counts.lapses == last_.counts.lapses && last_.kind != kOutside);
     bool has_all = goes_on_ && newly_wrong <= 1 && adds_up;
 
-    for (const Sighting::Span& dropout : account_.dropouts) {
+    for (const GuestSample::Span& dropout : account_.dropouts) {
       if (dropout.until <= reached_) continue;
       if (has_all) add_synced(short_of_wrong(dropout.from), dropout.confirmed);
       // After a revert to a snapshot, the agent dates its dropout from a time that the record knows better.
@@ -157,7 +157,7 @@ class Extension {
 
   // So that a record which is cut before the wrong stretch does not call that good.
   [[nodiscard]] HostTime short_of_wrong(HostTime until) const {
-    const Sighting::Span& wrong = account_.last_wrong;
+    const GuestSample::Span& wrong = account_.last_wrong;
     return wrong.until > reached_ ? std::min(until, wrong.from) : until;
   }
 
@@ -173,7 +173,7 @@ class Extension {
     const HostTime since = last_.reached + last_.offset;
     const HostTime until = account_.now + (has_passes_ ? std::min(last_.offset, offset_) : last_.offset);
     // With a steady system clock, it was a pause or a step of the reference.
-    Sighting::Span cause{.reason = Reason::kClockStepped};
+    GuestSample::Span cause{.reason = Reason::kClockStepped};
     if (has_passes_ && last_.kind != kPassBegins) {
       if (!account_.dropouts.empty() && account_.dropouts.back().until > last_.reached)
         cause = account_.dropouts.back();
@@ -210,15 +210,15 @@ class Extension {
       stretches_.pop_back();
     }
     reached_ = until;
-    // What follows is dated by another look, and must leave no crack.
+    // What follows is dated by another sample, and must leave no crack.
     add(kind, reason, since, until + (kind == kSynced ? earliest_ + kDatingError / 2 : latest_));
   }
 
   std::vector<Stretch>& stretches_;
-  const Sighting::Account& account_;
+  const GuestSample::Account& account_;
   Stretch last_;  // Before this account.
   Nanos offset_;
-  bool has_passes_;  // Any step of the system clock since the last look is in the record.
+  bool has_passes_;  // Any step of the system clock since the last sample is in the record.
   bool goes_on_;
   // The system clock went from the last offset to this one at some time. The doubt counts against SYNCED.
   Nanos earliest_;
@@ -233,97 +233,99 @@ void add_note(std::vector<Stretch>& stretches, const Period& period, Stretch::Ki
   stretches.push_back({period, kind, reason, tag, last.reached, last.counts, last.offset});
 }
 
-void add_outside(std::vector<Stretch>& stretches, const Sighting& sighting) {
-  const auto kind =
-      sighting.outside == Reason::kContested ? Stretch::Kind::kDoubted : Stretch::Kind::kOutside;
+void add_outside(std::vector<Stretch>& stretches, const GuestSample& sample) {
+  const auto kind = sample.outside == Reason::kContested ? Stretch::Kind::kDoubted : Stretch::Kind::kOutside;
   const Stretch last = stretches.empty() ? Stretch{} : stretches.back();
-  if (last.kind == kind && last.reason == sighting.outside && last.tag == sighting.dropout &&
-      last.period.until <= sighting.utc && last.period.until > sighting.utc - kLongestLag) {
-    stretches.back().period.until = sighting.utc;
+  if (last.kind == kind && last.reason == sample.outside && last.tag == sample.dropout &&
+      last.period.until <= sample.utc && last.period.until > sample.utc - kLongestLag) {
+    stretches.back().period.until = sample.utc;
     return;
   }
-  add_note(stretches, {sighting.utc, sighting.utc}, kind, sighting.outside, sighting.dropout);
+  add_note(stretches, {sample.utc, sample.utc}, kind, sample.outside, sample.dropout);
   // The next report may be the other guest's.
   if (kind == Stretch::Kind::kDoubted) stretches.back().counts = {};
 }
 
-void add_roll(std::vector<Stretch>& stretches, const Sighting::Roll& roll, Nanos booted) {
-  if (roll.period.is_empty()) return;
-  if (stretches.empty() || stretches.back().tag != roll.guests ||
-      !stretches.back().period.overlaps(roll.period) || !is_same_pass(stretches.back().offset, booted))
-    stretches.push_back(
-        {roll.period, Stretch::Kind::kRoll, Reason::kNone, roll.guests, HostTime{roll.uptime}});
-  stretches.back().period.take_in(roll.period);
+void add_guest_count(std::vector<Stretch>& stretches, const GuestSample::GuestCount& guest_count,
+                     Nanos booted) {
+  if (guest_count.period.is_empty()) return;
+  if (stretches.empty() || stretches.back().tag != guest_count.guests ||
+      !stretches.back().period.overlaps(guest_count.period) || !is_same_pass(stretches.back().offset, booted))
+    stretches.push_back({guest_count.period, Stretch::Kind::kGuestCount, Reason::kNone, guest_count.guests,
+                         HostTime{guest_count.uptime}});
+  stretches.back().period.take_in(guest_count.period);
   stretches.back().offset = booted;
 }
 
-std::optional<Stretch> take_look(std::vector<Stretch>& stretches) {
-  if (stretches.empty() || stretches.back().kind != Stretch::Kind::kLook) return std::nullopt;
-  const Stretch look = stretches.back();
+std::optional<Stretch> take_last_sample(std::vector<Stretch>& stretches) {
+  if (stretches.empty() || stretches.back().kind != Stretch::Kind::kLastSample) return std::nullopt;
+  const Stretch last_sample = stretches.back();
   stretches.pop_back();
-  return is_sane(look.period.since) && is_sane(look.period.until) ? std::optional{look} : std::nullopt;
+  return is_sane(last_sample.period.since) && is_sane(last_sample.period.until) ? std::optional{last_sample}
+                                                                                : std::nullopt;
 }
 
 // The next report is still compared with the last stretch.
-void add_arrival(std::vector<Stretch>& stretches, const Sighting& arrival) {
-  const std::optional<Stretch> look = take_look(stretches);
-  Stretch away{{look ? look->period.until + 1ns : Nanos::min(), arrival.utc}, Stretch::Kind::kAway};
-  const bool is_new_or_had_left = look ? look->counts.run == 0 : stretches.empty();
+void add_arrival(std::vector<Stretch>& stretches, const GuestSample& arrival) {
+  const std::optional<Stretch> last_sample = take_last_sample(stretches);
+  Stretch away{{last_sample ? last_sample->period.until + 1ns : Nanos::min(), arrival.utc},
+               Stretch::Kind::kAway};
+  const bool is_new_or_had_left = last_sample ? last_sample->counts.run == 0 : stretches.empty();
   if (!is_new_or_had_left) away.period = away.period.within({arrival.away_since});
   if (!away.period.is_empty()) stretches.insert(stretches.end() - (stretches.empty() ? 0 : 1), away);
-  if (look) stretches.push_back(*look);
+  if (last_sample) stretches.push_back(*last_sample);
 }
 
-bool is_of_boot(const std::optional<Stretch>& look, const Boot& boot) {
-  return look && boot.id != 0 && look->counts.run == boot.id;
+bool is_of_boot(const std::optional<Stretch>& last_sample, const Boot& boot) {
+  return last_sample && boot.id != 0 && last_sample->counts.run == boot.id;
 }
 
-// From one boot to another, only a step shows by which the guest came before the last look.
-bool add_any_step(std::vector<Stretch>& stretches, const Stretch& look, Nanos utc, const Boot& boot) {
-  const Nanos then = look.period.until;
-  const bool same_boot = boot.id == look.counts.run;
-  // The look that saw a guest leave names no boot, and may be later than its next region.
-  const bool rebooted = std::chrono::abs(boot.utc - look.offset) > kLeastStep;
+// From one boot to another, only a step shows by which the guest came before the last sample.
+bool add_any_step(std::vector<Stretch>& stretches, const Stretch& last_sample, Nanos utc, const Boot& boot) {
+  const Nanos then = last_sample.period.until;
+  const bool same_boot = boot.id == last_sample.counts.run;
+  // The sample that saw a guest leave names no boot, and may be later than its next region.
+  const bool rebooted = std::chrono::abs(boot.utc - last_sample.offset) > kLeastStep;
   const Nanos came =
       boot.guest_came == Nanos{} || !rebooted ? utc : std::min(utc, std::max(boot.utc, boot.guest_came));
-  const Nanos step = same_boot ? boot.utc - look.offset : std::min(came - then, Nanos{});
+  const Nanos step = same_boot ? boot.utc - last_sample.offset : std::min(came - then, Nanos{});
   if (std::chrono::abs(step) <= kLeastStep) return false;
   add_note(stretches, {then, same_boot ? clamped(Int128{utc.count()} - step.count()) : then},
            Stretch::Kind::kPassEnds, Reason::kNone,
-           static_cast<std::uint32_t>((then - look.offset) / 1s + 1));
+           static_cast<std::uint32_t>((then - last_sample.offset) / 1s + 1));
   add_note(stretches, {clamped(Int128{then.count()} + step.count()), utc}, Stretch::Kind::kPassBegins);
   return true;
 }
 
 // Adds any step since the `last` one.
-Stretch next_look(std::vector<Stretch>& stretches, const std::optional<Stretch>& last,
-                  const Sighting& sighting) {
-  Stretch look{.period = {sighting.utc, sighting.utc},
-               .kind = Stretch::Kind::kLook,
-               .tag = static_cast<std::uint32_t>(sighting.reference.timescale),
-               .reached = sighting.reference.time,
-               .counts = {sighting.boot.id},
-               .offset = sighting.boot.utc};
-  if (!last || add_any_step(stretches, *last, sighting.utc, sighting.boot)) return look;
-  if (last->tag == look.tag && last->counts.run == look.counts.run && sighting.outside == Reason::kNone &&
-      sighting.utc - last->period.until < kLongestLag) {
-    look.period.since = last->period.since;
-    look.reached = last->reached;
+Stretch next_last_sample(std::vector<Stretch>& stretches, const std::optional<Stretch>& last,
+                         const GuestSample& sample) {
+  Stretch last_sample{.period = {sample.utc, sample.utc},
+                      .kind = Stretch::Kind::kLastSample,
+                      .tag = static_cast<std::uint32_t>(sample.reference.timescale),
+                      .reached = sample.reference.time,
+                      .counts = {sample.boot.id},
+                      .offset = sample.boot.utc};
+  if (!last || add_any_step(stretches, *last, sample.utc, sample.boot)) return last_sample;
+  if (last->tag == last_sample.tag && last->counts.run == last_sample.counts.run &&
+      sample.outside == Reason::kNone && sample.utc - last->period.until < kLongestLag) {
+    last_sample.period.since = last->period.since;
+    last_sample.reached = last->reached;
   }
-  return look;
+  return last_sample;
 }
 
-void add_account(std::vector<Stretch>& stretches, const Sighting::Account& account, Nanos utc,
-                 std::optional<Stretch>& look, bool has_passes) {
+void add_account(std::vector<Stretch>& stretches, const GuestSample::Account& account, Nanos utc,
+                 std::optional<Stretch>& last_sample, bool has_passes) {
   const Nanos offset = utc - account.now.time_since_epoch();
   if (!is_sane(offset)) return;
   Stretch waiting_since{.reached = account.now, .offset = offset};
   const auto has_no_step_since = [&](Nanos then) {
     return has_passes && is_sane(then) && std::chrono::abs(then - offset) < kLeastStep / 2;
   };
-  if (look && std::exchange(look->tag, 0) != 0) {
-    const Nanos then = look->period.since - look->reached.time_since_epoch();
-    if (has_no_step_since(then)) waiting_since = {.reached = look->reached, .offset = then};
+  if (last_sample && std::exchange(last_sample->tag, 0) != 0) {
+    const Nanos then = last_sample->period.since - last_sample->reached.time_since_epoch();
+    if (has_no_step_since(then)) waiting_since = {.reached = last_sample->reached, .offset = then};
   }
   // A guest that has booted again since the record's end may have been SYNCED long before anybody looked.
   if (!stretches.empty() && has_no_step_since(stretches.back().offset) &&
@@ -343,13 +345,14 @@ std::optional<Stretch> stretch_in(const Slot& slot) {
   return sound ? stretch : std::nullopt;
 }
 
-// On disk the kLook comes before the last stretch, from which release 0.6.0 can then go on. This undoes that.
-void put_look_last(std::vector<Stretch>& stretches) {
-  if (stretches.size() > 1 && stretches.end()[-2].kind == Stretch::Kind::kLook)
+// On disk the kLastSample comes before the last stretch, from which release 0.6.0 can then go on. This undoes
+// that.
+void put_sample_last(std::vector<Stretch>& stretches) {
+  if (stretches.size() > 1 && stretches.end()[-2].kind == Stretch::Kind::kLastSample)
     std::swap(stretches.end()[-2], stretches.back());
 }
 
-void extend_file(const fs::path& path, const std::vector<Sighting>& sightings) {
+void extend_file(const fs::path& path, const std::vector<GuestSample>& samples) {
   platform::Descriptor file = open_log_file(path, O_RDWR);
   off_t place = platform::facts_of(file).st_size / kSlot * kSlot;
   std::vector<Stretch> stretches;
@@ -359,13 +362,13 @@ void extend_file(const fs::path& path, const std::vector<Sighting>& sightings) {
     if (!last) break;
     stretches.insert(stretches.begin(), *last);
   }
-  put_look_last(stretches);
-  if (stretches.size() > 1 && stretches.back().kind != Stretch::Kind::kLook) {
+  put_sample_last(stretches);
+  if (stretches.size() > 1 && stretches.back().kind != Stretch::Kind::kLastSample) {
     stretches.erase(stretches.begin());
     place += kSlot;
   }
-  for (const Sighting& sighting : sightings) extend(stretches, sighting);
-  if (stretches.size() > 1 && stretches.back().kind == Stretch::Kind::kLook)
+  for (const GuestSample& sample : samples) extend(stretches, sample);
+  if (stretches.size() > 1 && stretches.back().kind == Stretch::Kind::kLastSample)
     std::swap(stretches.end()[-2], stretches.back());
 
   if (place >= kLargestRecord) {
@@ -390,7 +393,7 @@ std::string_view name(Reason reason) {
   return monitor::name_in(kNames, static_cast<int>(reason) - static_cast<int>(Reason::kAgentSilent));
 }
 
-Sighting Sighting::of(const records::GuestReport& report, const Moment& now, Reason presumed) {
+GuestSample GuestSample::of(const records::GuestReport& report, const Moment& now, Reason presumed) {
   const bool synced = static_cast<monitor::State>(report.status) == monitor::State::kSynced;
   const records::Dropout& last = report.history.numbered(report.dropouts);
   Reason outside = presumed;
@@ -407,8 +410,8 @@ Sighting Sighting::of(const records::GuestReport& report, const Moment& now, Rea
 
 bool is_same_pass(Nanos booted, Nanos other) { return std::chrono::abs(booted - other) <= kLeastStep; }
 
-bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& after) {
-  const auto gist = [](const Sighting& of) {
+bool adds_nothing(const GuestSample& before, const GuestSample& one, const GuestSample& after) {
+  const auto gist = [](const GuestSample& of) {
     const Counts counts = of.account ? of.account->counts : Counts{};
     const bool proves_any = of.account && of.account->confirmed > of.account->synced_from;
     return std::tuple{proves_any,
@@ -418,24 +421,24 @@ bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& a
                       counts.wrong_stretches,
                       of.outside,
                       of.dropout,
-                      of.roll ? of.roll->guests : 0};
+                      of.guest_count ? of.guest_count->guests : 0};
   };
   return gist(before) == gist(one) && gist(one) == gist(after) &&
          is_same_pass(after.boot.utc, before.boot.utc) &&
          (one.outside == Reason::kNone || after.utc - before.utc < kLongestLag) &&
-         (!after.roll || after.roll->period.since <= before.utc);
+         (!after.guest_count || after.guest_count->period.since <= before.utc);
 }
 
-void extend(std::vector<Stretch>& stretches, const Sighting& sighting) {
-  if (sighting.roll) return add_roll(stretches, *sighting.roll, sighting.boot.utc);
-  if (sighting.is_arrival) return add_arrival(stretches, sighting);
-  std::optional<Stretch> look = take_look(stretches);
-  const bool has_passes = is_of_boot(look, sighting.boot);
-  if (sighting.boot.id != 0) look = next_look(stretches, look, sighting);
-  if (sighting.account) add_account(stretches, *sighting.account, sighting.utc, look, has_passes);
-  if (sighting.outside != Reason::kNone) add_outside(stretches, sighting);
-  if (look && sighting.has_left) look->counts = {};
-  if (look) stretches.push_back(*look);
+void extend(std::vector<Stretch>& stretches, const GuestSample& sample) {
+  if (sample.guest_count) return add_guest_count(stretches, *sample.guest_count, sample.boot.utc);
+  if (sample.is_arrival) return add_arrival(stretches, sample);
+  std::optional<Stretch> last_sample = take_last_sample(stretches);
+  const bool has_passes = is_of_boot(last_sample, sample.boot);
+  if (sample.boot.id != 0) last_sample = next_last_sample(stretches, last_sample, sample);
+  if (sample.account) add_account(stretches, *sample.account, sample.utc, last_sample, has_passes);
+  if (sample.outside != Reason::kNone) add_outside(stretches, sample);
+  if (last_sample && sample.has_left) last_sample->counts = {};
+  if (last_sample) stretches.push_back(*last_sample);
 }
 
 fs::path record_file(const fs::path& log, std::string_view guest) {
@@ -448,9 +451,9 @@ std::vector<std::string> recorded_guests(const fs::path& log) {
   return guests;
 }
 
-void extend_record(const fs::path& file, const std::vector<Sighting>& sightings) {
+void extend_record(const fs::path& file, const std::vector<GuestSample>& samples) {
   regions::create_folder(file.parent_path());
-  platform::in_held_folder(file, [&](const fs::path& held) { extend_file(held, sightings); });
+  platform::in_held_folder(file, [&](const fs::path& held) { extend_file(held, samples); });
 }
 
 std::vector<Stretch> read_record(const fs::path& file, const Moment& now) {
@@ -463,11 +466,11 @@ std::vector<Stretch> read_record(const fs::path& file, const Moment& now) {
       if (const auto stretch = stretch_in(slot)) stretches.push_back(*stretch);
     }
   }
-  put_look_last(stretches);
-  if (const auto look = take_look(stretches);
-      look && (is_of_boot(look, now.boot) || now.boot.guest_came != Nanos{}))
-    add_any_step(stretches, *look, now.utc, now.boot);
-  std::erase_if(stretches, [](const Stretch& stretch) { return stretch.kind == Stretch::Kind::kLook; });
+  put_sample_last(stretches);
+  if (const auto last_sample = take_last_sample(stretches);
+      last_sample && (is_of_boot(last_sample, now.boot) || now.boot.guest_came != Nanos{}))
+    add_any_step(stretches, *last_sample, now.utc, now.boot);
+  std::erase_if(stretches, [](const Stretch& stretch) { return stretch.kind == Stretch::Kind::kLastSample; });
   return stretches;
 }
 

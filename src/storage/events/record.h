@@ -52,22 +52,22 @@ struct Stretch {
     kWrong,
     kDoubted,
     kUnproved,  // The published clock was SYNCED.
-    // The rest say nothing of the guest. The system clock stepped between two looks, and the first two are
+    // The rest say nothing of the guest. The system clock stepped between two samples, and the first two are
     // that gap by its old time and by its new one. A pass is the time from one step to the next.
     kPassEnds,
     kPassBegins,
-    kLook,  // The last one, which ends the record. `counts.run` and `offset` are its Boot. Its period starts
-            // at the first of the looks that have proved nothing, for which `reached` and `tag` give the
-            // reference and its timescale.
-    kRoll,  // Its `offset` is the date of the host's boot, and `reached` the uptime of its first call.
-    kAway,  // The guest was not on this host, whatever its reports have since told of that time.
+    kLastSample,  // The last one, which ends the record. `counts.run` and `offset` are its Boot. Its period
+                  // starts at the first of the samples that have proved nothing, for which `reached` and
+                  // `tag` give the reference and its timescale.
+    kGuestCount,  // Its `offset` is the date of the host's boot, and `reached` the uptime of its first call.
+    kAway,        // The guest was not on this host, whatever its reports have since told of that time.
   };
 
   Period period{{}, {}};
   Kind kind = Kind::kDoubted;
   Reason reason = Reason::kNone;
-  // Tells one kOutside from another, counts the guests of a kRoll, and gives the seconds from the machine's
-  // boot to a kPassEnds. Release 0.6.0 left 0 in all others.
+  // Tells one kOutside from another, counts the guests of a kGuestCount, and gives the seconds from the
+  // machine's boot to a kPassEnds. Release 0.6.0 left 0 in all others.
   std::uint32_t tag = 0;
   // The record is complete up to `reached`. These were the counts, and the system clock less the reference.
   HostTime reached{};
@@ -75,8 +75,8 @@ struct Stretch {
   Nanos offset{};
 };
 
-// What the record needs of one look at a guest.
-struct Sighting {
+// What the record needs of one snapshot of a guest.
+struct GuestSample {
   struct Span {
     HostTime from{};
     HostTime until{};
@@ -96,36 +96,36 @@ struct Sighting {
     Span last_wrong;
   };
 
-  struct Roll {
+  struct GuestCount {
     Period period;
     std::uint32_t guests = 0;
     Nanos uptime{};  // From which it is known, whatever steps the system clock has made.
   };
 
   // `presumed` is why readers have left the SYNCED of this report, if they have.
-  [[nodiscard]] static Sighting of(const records::GuestReport& report, const Moment& now,
-                                   Reason presumed = Reason::kNone);
+  [[nodiscard]] static GuestSample of(const records::GuestReport& report, const Moment& now,
+                                      Reason presumed = Reason::kNone);
 
   Nanos utc{};
   std::optional<Account> account;
   Reason outside = Reason::kNone;  // Why the guest is not SYNCED now.
   std::uint32_t dropout = 0;
   Boot boot;
-  records::Dated reference;         // Also where there is no account.
-  bool has_left = false;            // So no later step of the system clock is in its time.
-  std::optional<Roll> roll;         // In place of all that, for a look at the whole host.
-  bool is_arrival = false;          // Likewise, for a guest whose region was not yet there at `utc`.
-  Nanos away_since = Nanos::max();  // At the latest, if nobody saw that guest leave.
+  records::Dated reference;               // Also where there is no account.
+  bool has_left = false;                  // So no later step of the system clock is in its time.
+  std::optional<GuestCount> guest_count;  // In place of all that, for a sample of the whole host.
+  bool is_arrival = false;                // Likewise, for a guest whose region was not yet there at `utc`.
+  Nanos away_since = Nanos::max();        // At the latest, if nobody saw that guest leave.
 };
 
 // By two dates of the machine's boot.
 [[nodiscard]] bool is_same_pass(Nanos booted, Nanos other);
 
 // Whether a record would be the same without `one`, if it got the two on either side.
-[[nodiscard]] bool adds_nothing(const Sighting& before, const Sighting& one, const Sighting& after);
+[[nodiscard]] bool adds_nothing(const GuestSample& before, const GuestSample& one, const GuestSample& after);
 
-// Changes none but the last of `stretches`, and the kLook behind it. No I/O and no clock.
-void extend(std::vector<Stretch>& stretches, const Sighting& sighting);
+// Changes none but the last of `stretches`, and the kLastSample behind it. No I/O and no clock.
+void extend(std::vector<Stretch>& stretches, const GuestSample& sample);
 
 // Guests that are processes may share a log, and then each has a record under its name.
 [[nodiscard]] std::filesystem::path record_file(const std::filesystem::path& log,
@@ -133,10 +133,10 @@ void extend(std::vector<Stretch>& stretches, const Sighting& sighting);
 [[nodiscard]] std::vector<std::string> recorded_guests(const std::filesystem::path& log);
 
 // Throws if the disk fails.
-void extend_record(const std::filesystem::path& file, const std::vector<Sighting>& sightings);
+void extend_record(const std::filesystem::path& file, const std::vector<GuestSample>& samples);
 
-// Oldest first, without the damaged ones and the kLook. A step of the system clock between that and `now` is
-// added, if they are of one boot, or `now` says when the guest came. Throws if a file is unreadable.
+// Oldest first, without the damaged ones and the kLastSample. A step of the system clock between that and
+// `now` is added, if they are of one boot, or `now` says when the guest came. Throws if a file is unreadable.
 [[nodiscard]] std::vector<Stretch> read_record(const std::filesystem::path& file, const Moment& now = {});
 
 }  // namespace cotime::events

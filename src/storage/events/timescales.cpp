@@ -7,7 +7,7 @@
 namespace cotime::events {
 namespace {
 
-// An agent's dropout is logged at the first look on the next timescale, so few are ever needed.
+// An agent's dropout is logged at the first poll on the next timescale, so few are ever needed.
 constexpr std::size_t kMostTimescales = 8;
 
 Int128 uptime_at(const Moment& now) { return Int128{now.utc.count()} - now.boot.utc.count(); }

@@ -15,16 +15,16 @@ using records::GuestReport;
 
 // What the report's clock reads at that look. If that cannot be told, as of a clock that has yet to reach the
 // host's timescale, the report is taken as new. Its dates are then put right when the dropout ends.
-HostTime present_by(const GuestReport& report, const Look& look) {
-  if (clock::names_timescale(report.epoch, look.now.timescale))
-    return look.now.reference.value_or(report.time);
+HostTime present_by(const GuestReport& report, const GuestSnapshot& snapshot) {
+  if (clock::names_timescale(report.epoch, snapshot.now.timescale))
+    return snapshot.now.reference.value_or(report.time);
   const bool was_right = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced;
-  return was_right ? look.on_reports_timescale.value_or(report.time) : report.time;
+  return was_right ? snapshot.on_reports_timescale.value_or(report.time) : report.time;
 }
 
-Nanos utc_of(HostTime time, const GuestReport& report, const Look& look) {
-  const Nanos age = monitor::saturating_difference(present_by(report, look), time);
-  return look.now.utc - std::max(age, Nanos::zero());  // Nothing begins after it is seen.
+Nanos utc_of(HostTime time, const GuestReport& report, const GuestSnapshot& snapshot) {
+  const Nanos age = monitor::saturating_difference(present_by(report, snapshot), time);
+  return snapshot.now.utc - std::max(age, Nanos::zero());  // Nothing begins after it is seen.
 }
 
 Incident::Key next_dropout(const GuestReport& report) {
@@ -32,29 +32,29 @@ Incident::Key next_dropout(const GuestReport& report) {
 }
 
 // The earliest that the report shows, and no sooner than the record can call good.
-std::optional<Nanos> first_synced(const GuestReport& report, const Look& look) {
+std::optional<Nanos> first_synced(const GuestReport& report, const GuestSnapshot& snapshot) {
   const std::uint64_t kept = report.history.recent.size();
   const records::Dropout& oldest = report.history.numbered(report.dropouts < kept ? 0 : report.dropouts + 1);
   if (oldest.length == kUnbounded) return std::nullopt;
   const Int128 time = Int128{ns(oldest.began)} + (report.dropouts < kept ? oldest.length.count() : 0);
-  return utc_of(HostTime{clamped(time + 2 * kDatingError.count())}, report, look);
+  return utc_of(HostTime{clamped(time + 2 * kDatingError.count())}, report, snapshot);
 }
 
 // Nobody can tell which of two guests a contested one speaks for.
-const GuestReport* report_in(const Look& look) {
-  const auto& report = look.condition.report;
+const GuestReport* report_in(const GuestSnapshot& snapshot) {
+  const auto& report = snapshot.condition.report;
   return report && report->contested == 0 ? &*report : nullptr;
 }
 
 }  // namespace
 
-Look Look::at(const transport::GuestRegion& region) {
+GuestSnapshot GuestSnapshot::at(const transport::GuestRegion& region) {
   const records::ServedReference reference(region.host_status);
   const Moment now = Moment::now([&] { return reference.now(); });
   return {monitor::condition_of(region, false, now.reference), now, region.host_status.signal().voided()};
 }
 
-Reason Look::presumed() const {
+Reason GuestSnapshot::presumed() const {
   if (is_void || !condition.report || static_cast<State>(condition.report->status) != State::kSynced)
     return Reason::kNone;
   if (condition.marked || condition.alarmed)
@@ -62,11 +62,11 @@ Reason Look::presumed() const {
   return now.reference >= condition.report->synced_until ? Reason::kAgentSilent : Reason::kNone;
 }
 
-Sighting Look::sighting(bool region_is_deleted) const {
+GuestSample GuestSnapshot::sample(bool region_is_deleted) const {
   if (!condition.report) return {};
   const bool is_lost = region_is_deleted && condition.alarmed;
-  return Sighting::of(*condition.report, now,
-                      is_lost ? static_cast<Reason>(records::Cause::kLostPage) : presumed());
+  return GuestSample::of(*condition.report, now,
+                         is_lost ? static_cast<Reason>(records::Cause::kLostPage) : presumed());
 }
 
 nlohmann::json describe(const Fact& fact) {
@@ -96,37 +96,38 @@ std::optional<Fact> fact_in(const nlohmann::json& entry) try {
   return std::nullopt;
 }
 
-std::vector<Fact> Watch::observe(const Look& look) {
-  // A region that stays blank has lost its guest. One look alone may come just after a cut, or just
+std::vector<Fact> Watch::observe(const GuestSnapshot& snapshot) {
+  // A region that stays blank has lost its guest. One snapshot alone may come just after a cut, or just
   // before a running agent's first report in its next region.
-  const bool was_blank = std::exchange(is_blank_, look.condition.state == State::kAbsent);
+  const bool was_blank = std::exchange(is_blank_, snapshot.condition.state == State::kAbsent);
   if (was_blank && is_blank_ && last_synced_) {
-    if (!has_had_a_report_) return found_gone(look.now.utc, kGuestStopped);
+    if (!has_had_a_report_) return found_gone(snapshot.now.utc, kGuestStopped);
     lose_report(kRegionDeleted);  // It was cut short, and lengthened again.
     return take_news();
   }
   has_had_a_report_ |= !is_blank_;
-  const GuestReport* const report = report_in(look);
+  const GuestReport* const report = report_in(snapshot);
   if (report == nullptr) return {};
   if (last_synced_ && last_synced_->next.boot != report->first_agent_id)
-    lose_report(kGuestRebooted, first_synced(*report, look).value_or(look.now.utc) - 2 * kDatingError);
+    lose_report(kGuestRebooted,
+                first_synced(*report, snapshot).value_or(snapshot.now.utc) - 2 * kDatingError);
   gap_ended_.reset();
   const bool was_synced = std::exchange(last_synced_, std::nullopt).has_value();
 
-  copy(*report, look);
+  copy(*report, snapshot);
   // The agent needs another round to take a step of the reference out of a wrong stretch's date.
   if (was_synced && report->error == kUnbounded &&
       report->history.numbered(report->dropouts).cause == records::Cause::kReferenceBroke)
     std::erase_if(facts_, [](const Fact& fact) { return !fact.incident.key.is_dropout; });
   const Incident::Key next = next_dropout(*report);
-  if (look.condition.may_be_synced()) {
-    const std::optional<Nanos> since = first_synced(*report, look);
-    facts_.push_back({Fact::Kind::kSynced, {next, "bound_proved", look.now.utc}, outside_since_, since});
+  if (snapshot.condition.may_be_synced()) {
+    const std::optional<Nanos> since = first_synced(*report, snapshot);
+    facts_.push_back({Fact::Kind::kSynced, {next, "bound_proved", snapshot.now.utc}, outside_since_, since});
     outside_since_ = Nanos::max();
-    last_synced_ = {next, utc_of(report->time, *report, look)};
-  } else if (const Reason reason = look.presumed(); reason != Reason::kNone) {
+    last_synced_ = {next, utc_of(report->time, *report, snapshot)};
+  } else if (const Reason reason = snapshot.presumed(); reason != Reason::kNone) {
     facts_.push_back({Fact::Kind::kPresumed,
-                      {next, std::string(name(reason)), utc_of(report->synced_until, *report, look)}});
+                      {next, std::string(name(reason)), utc_of(report->synced_until, *report, snapshot)}});
   }
   for (const Fact& fact : facts_) {
     if (!last_synced_ && fact.incident.is_open())
@@ -136,31 +137,32 @@ std::vector<Fact> Watch::observe(const Look& look) {
 }
 
 // The agent cannot tell a lost region from a lost page.
-std::vector<Fact> Watch::observe_deleted(const Look& look) {
-  const GuestReport* const report = report_in(look);
+std::vector<Fact> Watch::observe_deleted(const GuestSnapshot& snapshot) {
+  const GuestReport* const report = report_in(snapshot);
   if (report == nullptr) {
     lose_report(kRegionDeleted);
     return take_news();
   }
   const auto blame = [&](const Incident::Key& key, HostTime began) {
-    facts_.push_back({Fact::Kind::kTold, {key, std::string(kRegionDeleted), utc_of(began, *report, look)}});
+    facts_.push_back(
+        {Fact::Kind::kTold, {key, std::string(kRegionDeleted), utc_of(began, *report, snapshot)}});
   };
   if (const records::Dropout& last = report->history.numbered(report->dropouts);
       report->dropouts > 0 && last.length == kUnbounded) {
     blame({report->first_agent_id, true, report->dropouts}, last.began);
-  } else if (static_cast<State>(report->status) == State::kSynced && !look.condition.may_be_synced()) {
+  } else if (static_cast<State>(report->status) == State::kSynced && !snapshot.condition.may_be_synced()) {
     blame(next_dropout(*report), report->synced_until);
   }
-  return observe(look);
+  return observe(snapshot);
 }
 
-std::vector<Fact> Watch::region_replaced(const Look& last_words) {
+std::vector<Fact> Watch::region_replaced(const GuestSnapshot& last_words) {
   has_had_a_report_ = false;
   copy_last_words(last_words);
   return take_news();
 }
 
-std::vector<Fact> Watch::region_gone(const Look& last_words) {
+std::vector<Fact> Watch::region_gone(const GuestSnapshot& last_words) {
   copy_last_words(last_words);
   end_synced(kGuestStopped, last_words.now.utc);
   facts_.push_back({Fact::Kind::kLeft, {{}, std::string(kGuestStopped), last_words.now.utc}});
@@ -181,7 +183,7 @@ void Watch::note_gap(Nanos utc) {
 }
 
 // A region that is let go has been made void, so only its report still means anything.
-void Watch::copy_last_words(const Look& last_words) {
+void Watch::copy_last_words(const GuestSnapshot& last_words) {
   const GuestReport* const report = report_in(last_words);
   if (report == nullptr) return;
   gap_ended_.reset();
@@ -190,12 +192,12 @@ void Watch::copy_last_words(const Look& last_words) {
     last_synced_ = {next_dropout(*report), utc_of(report->time, *report, last_words)};
 }
 
-void Watch::copy(const GuestReport& report, const Look& look) {
+void Watch::copy(const GuestReport& report, const GuestSnapshot& snapshot) {
   for (std::uint64_t age = std::min(report.dropouts, report.history.recent.size()); age-- > 0;) {
     const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
     Incident incident{{report.first_agent_id, true, report.dropouts - age},
                       std::string(name(dropout.cause)),
-                      utc_of(dropout.began, report, look)};
+                      utc_of(dropout.began, report, snapshot)};
     if (dropout.length != kUnbounded) incident.length = std::max(dropout.length, Nanos::zero());
     facts_.push_back({Fact::Kind::kTold, std::move(incident)});
   }
@@ -203,7 +205,7 @@ void Watch::copy(const GuestReport& report, const Look& look) {
     facts_.push_back({Fact::Kind::kTold,
                       {{report.first_agent_id, false, wrong.count},
                        std::string(kWrongCause),
-                       utc_of(wrong.from, report, look),
+                       utc_of(wrong.from, report, snapshot),
                        std::max(monitor::saturating_difference(wrong.until, wrong.from), Nanos::zero())}});
   }
 }
@@ -215,7 +217,7 @@ void Watch::end_synced(std::string_view cause, std::optional<Nanos> utc) {
   facts_.push_back({Fact::Kind::kPresumed, {last->next, std::string(cause), utc.value_or(last->utc)}});
 }
 
-// The guest left SYNCED some time after the last look, and `latest` at the latest. After a gap the line
+// The guest left SYNCED some time after the last snapshot, and `latest` at the latest. After a gap the line
 // claims only that much, and the time before it stays unknown.
 void Watch::lose_report(std::string_view cause, Nanos latest) {
   if (!gap_ended_) return end_synced(cause);

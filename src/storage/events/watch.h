@@ -1,4 +1,4 @@
-// What the host learns from its looks at one guest. No I/O and no clock, and it knows nothing of the log.
+// What the host learns from its snapshots of one guest. No I/O and no clock, and it knows nothing of the log.
 //
 // It copies the incidents that the agent has recorded in its report, and adds only what no agent can say.
 // One that is dead, or whose guest is paused, reports nothing. So once a report's SYNCED has run out, the
@@ -15,15 +15,15 @@
 namespace cotime::events {
 
 // A report holds its last few dropouts with their own times, so looking more often would show no more.
-constexpr Nanos kLookPeriod = std::chrono::seconds{1};
+constexpr Nanos kPollPeriod = std::chrono::seconds{1};
 
-struct Look {
+struct GuestSnapshot {
   // The report's own dates say all that is needed here, so no heartbeat is waited for.
-  [[nodiscard]] static Look at(const transport::GuestRegion& region);
+  [[nodiscard]] static GuestSnapshot at(const transport::GuestRegion& region);
 
   // Why readers have left the SYNCED of the report, if they have.
   [[nodiscard]] Reason presumed() const;
-  [[nodiscard]] Sighting sighting(bool region_is_deleted = false) const;
+  [[nodiscard]] GuestSample sample(bool region_is_deleted = false) const;
 
   monitor::Condition condition;
   Moment now;
@@ -66,27 +66,27 @@ class Watch {
 
   explicit Watch(std::optional<LastSynced> last_synced = {}) : last_synced_(last_synced) {}
 
-  // Empty unless the guest was SYNCED at the last look.
+  // Empty unless the guest was SYNCED at the last snapshot.
   [[nodiscard]] const std::optional<LastSynced>& last_synced() const { return last_synced_; }
 
-  // A restore may have reopened a line. So the next look tells all that it shows, as a new daemon's does.
+  // A restore may have reopened a line. So the next snapshot tells all that it shows, as a new daemon's does.
   void log_has_changed();
 
   // Nobody has looked for a while, until `utc`. A standby may have kept the guest SYNCED for most of that
   // time.
   void note_gap(Nanos utc);
 
-  // Each returns what the last look did not show.
-  [[nodiscard]] std::vector<Fact> observe(const Look& look);
-  [[nodiscard]] std::vector<Fact> observe_deleted(const Look& look);
-  [[nodiscard]] std::vector<Fact> region_replaced(const Look& last_words);
-  [[nodiscard]] std::vector<Fact> region_gone(const Look& last_words);
+  // Each returns what the last snapshot did not show.
+  [[nodiscard]] std::vector<Fact> observe(const GuestSnapshot& snapshot);
+  [[nodiscard]] std::vector<Fact> observe_deleted(const GuestSnapshot& snapshot);
+  [[nodiscard]] std::vector<Fact> region_replaced(const GuestSnapshot& last_words);
+  [[nodiscard]] std::vector<Fact> region_gone(const GuestSnapshot& last_words);
   // Nobody saw when it left, nor whether its agent went on reporting.
   [[nodiscard]] std::vector<Fact> found_gone(Nanos utc, std::string_view cause = kGuestMissing);
 
  private:
-  void copy_last_words(const Look& last_words);
-  void copy(const records::GuestReport& report, const Look& look);
+  void copy_last_words(const GuestSnapshot& last_words);
+  void copy(const records::GuestReport& report, const GuestSnapshot& snapshot);
   void end_synced(std::string_view cause, std::optional<Nanos> utc = {});
   void lose_report(std::string_view cause, Nanos latest = Nanos::max());
   [[nodiscard]] std::vector<Fact> take_news();
@@ -97,7 +97,7 @@ class Watch {
   std::optional<Nanos> gap_ended_;  // If there was one since `last_synced_`.
   Nanos outside_since_ = Nanos::max();
   bool has_had_a_report_ = false;  // This very region.
-  bool is_blank_ = false;          // At the last look, no agent had reported in the region.
+  bool is_blank_ = false;          // At the last snapshot, no agent had reported in the region.
 };
 
 }  // namespace cotime::events

@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::steady_clock;
 
-constexpr std::size_t kMostSightings = 32;
+constexpr std::size_t kMostSamples = 32;
 constexpr auto kRest = 2s;          // After a failure.
 constexpr auto kLastWords = 200ms;  // How long the disk may hold up a stop, and so a restart.
 
@@ -34,18 +34,18 @@ void Writer::add(const std::string& guest, nlohmann::json event) {
   keep_newest(waiting_.lines[guest]);
 }
 
-void Writer::add_sighting(const std::string& guest, Sighting sighting) {
-  if (!sighting.account && sighting.reference.timescale == 0 && !sighting.roll && !sighting.has_left &&
-      !sighting.is_arrival && sighting.outside == Reason::kNone)
+void Writer::add_sample(const std::string& guest, GuestSample sample) {
+  if (!sample.account && sample.reference.timescale == 0 && !sample.guest_count && !sample.has_left &&
+      !sample.is_arrival && sample.outside == Reason::kNone)
     return;
-  std::vector<Sighting>& waiting = waiting_.sightings[guest];
+  std::vector<GuestSample>& waiting = waiting_.samples[guest];
   // A second step of the system clock could hide this one from the next writer.
-  if (sighting.boot.id != 0 &&
-      std::chrono::abs(std::exchange(booted_, sighting.boot.utc).value_or(sighting.boot.utc) -
-                       sighting.boot.utc) > 100ms)
-    sightings_due_ = {};
-  waiting.push_back(std::move(sighting));
-  if (waiting.size() <= kMostSightings) return;
+  if (sample.boot.id != 0 &&
+      std::chrono::abs(std::exchange(booted_, sample.boot.utc).value_or(sample.boot.utc) - sample.boot.utc) >
+          100ms)
+    samples_due_ = {};
+  waiting.push_back(std::move(sample));
+  if (waiting.size() <= kMostSamples) return;
   // The oldest stays, since a later one accounts only for the time since one that the record has.
   auto spare = waiting.begin() + 1;
   while (spare + 1 != waiting.end() && !adds_nothing(spare[-1], *spare, spare[1])) ++spare;
@@ -63,9 +63,9 @@ void Writer::collect() {
     waiting.insert(waiting.begin(), lines.begin(), lines.end());
     keep_newest(waiting);
   }
-  for (auto& [guest, older] : left.sightings) {
-    for (Sighting& newer : std::exchange(waiting_.sightings[guest], std::move(older)))
-      add_sighting(guest, std::move(newer));
+  for (auto& [guest, older] : left.samples) {
+    for (GuestSample& newer : std::exchange(waiting_.samples[guest], std::move(older)))
+      add_sample(guest, std::move(newer));
   }
   const bool failed = !left.error.empty();
   if (failed) resting_until_ = steady_clock::now() + kRest;
@@ -75,7 +75,7 @@ void Writer::collect() {
 
 void Writer::write() {
   const auto now = steady_clock::now();
-  if (!writing_.valid() && now >= resting_until_) start_batch(now >= sightings_due_);
+  if (!writing_.valid() && now >= resting_until_) start_batch(now >= samples_due_);
 }
 
 std::map<std::string, Writer::Texts> Writer::unwritten() const {
@@ -88,13 +88,13 @@ std::map<std::string, Writer::Texts> Writer::unwritten() const {
   return texts;
 }
 
-void Writer::start_batch(bool with_all_sightings) {
+void Writer::start_batch(bool with_all_samples) {
   const auto is_due = [&](const auto& guest) {
-    return with_all_sightings || waiting_.lines.contains(guest.first) || hurried_.contains(guest.first);
+    return with_all_samples || waiting_.lines.contains(guest.first) || hurried_.contains(guest.first);
   };
   Batch batch{waiting_.lines};
-  std::ranges::copy_if(waiting_.sightings, std::inserter(batch.sightings, batch.sightings.end()), is_due);
-  if (batch.lines.empty() && batch.sightings.empty()) return;
+  std::ranges::copy_if(waiting_.samples, std::inserter(batch.samples, batch.samples.end()), is_due);
+  if (batch.lines.empty() && batch.samples.empty()) return;
 
   wait_ = std::make_shared<platform::DiskWait>();
   writing_ = platform::run_detached([batch = std::move(batch), disk = disk_, wait = wait_]() mutable {
@@ -114,15 +114,15 @@ void Writer::start_batch(bool with_all_sightings) {
       // The lines first, since a reader waits for the record and then reads the log.
       take_from(batch.lines,
                 [&](const auto& guest, const auto& lines) { disk.append(guest, texts_of(lines)); });
-      take_from(batch.sightings, [&](const auto& guest, const auto& sightings) {
-        extend_record(disk.record_file(guest), sightings);
+      take_from(batch.samples, [&](const auto& guest, const auto& samples) {
+        extend_record(disk.record_file(guest), samples);
       });
     });
     return std::move(batch);
   });
   if (!writing_.valid()) return;
-  if (with_all_sightings) sightings_due_ = steady_clock::now() + disk_.pace;
-  std::erase_if(waiting_.sightings, is_due);
+  if (with_all_samples) samples_due_ = steady_clock::now() + disk_.pace;
+  std::erase_if(waiting_.samples, is_due);
   hurried_.clear();
   in_flight_ = std::exchange(waiting_.lines, {});
 }

@@ -1,4 +1,4 @@
-// Takes events and sightings to the disk in the background, for an agent or for a daemon. A disk that fails
+// Takes events and samples to the disk in the background, for an agent or for a daemon. A disk that fails
 // or hangs costs one thread and the oldest of what waits, and nothing else.
 #pragma once
 
@@ -26,7 +26,7 @@ class Writer {
   struct Disk {
     std::function<void(const std::string&, const Texts&)> append;  // Throws if it fails.
     std::function<std::filesystem::path(const std::string&)> record_file;
-    // Of sightings with no event. A later one makes up for those that a crash takes.
+    // Of samples with no event. A later one makes up for those that a crash takes.
     Nanos pace{};
     std::ptrdiff_t most_waiting = 128;  // Of each guest's events.
     // Does one batch's work, when and where it likes.
@@ -40,9 +40,9 @@ class Writer {
 
   // Adds "logged_utc_ns". The first event after a gap gets "lost", the number that are missing.
   void add(const std::string& guest, nlohmann::json event);
-  void add_sighting(const std::string& guest, Sighting sighting);
+  void add_sample(const std::string& guest, GuestSample sample);
 
-  // Its sightings go with the next write, whatever the pace.
+  // Its samples go with the next write, whatever the pace.
   void hurry(const std::string& guest) { hurried_.insert(guest); }
 
   // Neither blocks. The first learns what the disk has taken, and the second starts to write what waits.
@@ -60,11 +60,11 @@ class Writer {
   using Lines = std::map<std::string, std::vector<Line>>;
   struct Batch {
     Lines lines;
-    std::map<std::string, std::vector<Sighting>> sightings;
+    std::map<std::string, std::vector<GuestSample>> samples;
     std::string error;
   };
 
-  void start_batch(bool with_all_sightings);
+  void start_batch(bool with_all_samples);
   void keep_newest(std::vector<Line>& lines) const;
   [[nodiscard]] static Texts texts_of(const std::vector<Line>& lines);
 
@@ -75,9 +75,9 @@ class Writer {
   std::future<Batch> writing_;  // It gives what is left.
   std::shared_ptr<platform::DiskWait> wait_;
   std::chrono::steady_clock::time_point resting_until_;
-  std::chrono::steady_clock::time_point sightings_due_;
+  std::chrono::steady_clock::time_point samples_due_;
   bool failing_ = false;
-  std::optional<Nanos> booted_;  // By the last sighting.
+  std::optional<Nanos> booted_;  // By the last sample.
 };
 
 }  // namespace cotime::events

@@ -29,7 +29,7 @@ class GuestHistoryTest : public testing::Test {
       event.update({{"logged_utc_ns", (time + lag).count()}, {"age_ns", (125ms + lag).count()}});
       if (keeps_lines) append_events(state.path(), {event.dump()}, 1 << 20);
     }
-    extend_record(record_file(state.path()), {Sighting::of(report, {time, HostTime{time}, kTimescale})});
+    extend_record(record_file(state.path()), {GuestSample::of(report, {time, HostTime{time}, kTimescale})});
   }
   void leave(Nanos time) {
     report.status = static_cast<std::int64_t>(monitor::State::kHoldover);

@@ -3,8 +3,8 @@
 #include <fstream>
 
 #include "storage/events/files.h"
+#include "storage/events/guest_count.h"
 #include "storage/events/history.h"
-#include "storage/events/roll.h"
 #include "storage/events/watch.h"
 #include "support/scratch_folder.h"
 
@@ -29,10 +29,11 @@ class HostHistoryTest : public testing::Test {
         .write(reinterpret_cast<const char*>(&slot), sizeof slot);
   }
 
-  // Another guest is there throughout, and the roll has two from second 100 on.
-  void keep_a_roll() const {
+  // Another guest is there throughout, and the guest count has two from second 100 on.
+  void keep_a_guest_count() const {
     record("lathe", {0s, 300s}, 1);
-    extend_record(roll_file(logs.path()), {roll_call({0s, 100s}, 1), roll_call({100s, 300s}, 2)});
+    extend_record(guest_count_file(logs.path()),
+                  {count_sample({0s, 100s}, 1), count_sample({100s, 300s}, 2)});
   }
 
   [[nodiscard]] bool is_clear(const Period& period) const {
@@ -82,7 +83,7 @@ TEST_F(HostHistoryTest, AGuestOfTheLastReleaseStaysUntilAllRecordsBreakOff) {
 }
 
 TEST_F(HostHistoryTest, ALineOfAClockThatWasSetBackDoesNotPutItsGuestOnTheHostEarlier) {
-  keep_a_roll();
+  keep_a_guest_count();
   record("press", {100s, 110s}, 1);
   log({{1, true, 1}, std::string(kGuestMissing), 110s}, 20s);
   EXPECT_FALSE(ask({50s, 60s}).claims.contains("press"));
@@ -91,7 +92,7 @@ TEST_F(HostHistoryTest, ALineOfAClockThatWasSetBackDoesNotPutItsGuestOnTheHostEa
 }
 
 TEST_F(HostHistoryTest, AGuestsFirstLinesWereLostOnlyWhileTheRollHadIt) {
-  keep_a_roll();
+  keep_a_guest_count();
   log({{1, true, 3}, "marker", 200s, 1s}, 201s);
   EXPECT_TRUE(is_clear({50s, 60s}));
   for (const Period& period : {Period{50s, 160s}, Period{150s, 160s}}) {
@@ -102,7 +103,7 @@ TEST_F(HostHistoryTest, AGuestsFirstLinesWereLostOnlyWhileTheRollHadIt) {
 
 TEST_F(HostHistoryTest, AStretchThatTheLastReleaseRewroteFillsNoGapInTheRoll) {
   record("lathe", {0s, 300s});
-  extend_record(roll_file(logs.path()), {roll_call({50s, 100s}, 1), roll_call({150s, 300s}, 1)});
+  extend_record(guest_count_file(logs.path()), {count_sample({50s, 100s}, 1), count_sample({150s, 300s}, 1)});
   EXPECT_TRUE(is_clear({10s, 100s}));
   EXPECT_FALSE(is_clear({110s, 120s}));
   EXPECT_TRUE(is_clear({150s, 290s}));
@@ -115,7 +116,7 @@ TEST_F(HostHistoryTest, WithNoRollTheyMayBeOfAnyTime) {
 }
 
 TEST_F(HostHistoryTest, LostLinesAreOfNoTimeThatIsProvedGood) {
-  keep_a_roll();
+  keep_a_guest_count();
   record("press", {100s, 150s}, 1);
   log({{1, true, 3}, "marker", 200s, 1s}, 201s);
   EXPECT_TRUE(is_clear({110s, 150s}));

@@ -35,13 +35,13 @@ struct RecordedGuest {
   }
 
   // Just after an answered round.
-  Sighting sighting(Nanos time) {
+  GuestSample sample(Nanos time) {
     report.time = report.paired_host = HostTime{time};
-    return Sighting::of(report, moment(time));
+    return GuestSample::of(report, moment(time));
   }
-  void look(Nanos time) { extend(record, sighting(time)); }
+  void look(Nanos time) { extend(record, sample(time)); }
   void look_with_no_round(Nanos time, Reason presumed = Reason::kNone) {
-    extend(record, Sighting::of(report, moment(time), presumed));
+    extend(record, GuestSample::of(report, moment(time), presumed));
   }
   void drop_out(Nanos began, Nanos length, Cause cause = Cause::kMarker) {
     report.history.numbered(++report.dropouts) = {cause, HostTime{began}, length};
@@ -318,9 +318,9 @@ TEST_F(RecordTest, TimeThatAWrongClockSkipsWhenItIsSetRightCameOnlyOnce) {
 TEST_F(RecordTest, AStepAfterAGuestHasLeftPutsNoneOfItsTimeInDoubt) {
   const ScratchFolder folder;
   boot_id = 1;
-  std::vector sightings{sighting(101s), sighting(200s)};
-  sightings.back().has_left = true;
-  extend_record(record_file(folder.path()), sightings);
+  std::vector samples{sample(101s), sample(200s)};
+  samples.back().has_left = true;
+  extend_record(record_file(folder.path()), samples);
   offset = -50s;
   record = read_record(record_file(folder.path()), moment(900s));
   EXPECT_EQ(story(), "good 100, not_watched 200");
@@ -337,7 +337,7 @@ TEST_F(RecordTest, TheFirstPassBeganBeforeTheRecordDid) {
 TEST_F(RecordTest, AReaderFindsAStepThatNoWriterSaw) {
   const ScratchFolder folder;
   boot_id = 1;
-  extend_record(record_file(folder.path()), {sighting(101s), sighting(200s)});
+  extend_record(record_file(folder.path()), {sample(101s), sample(200s)});
   offset = -50s;
   record = read_record(record_file(folder.path()), moment(900s));
   EXPECT_THAT(story(), testing::StartsWith("good 100, clock_stepped 150"));
@@ -364,10 +364,10 @@ TEST_F(RecordTest, ADiskThatIsLateFromTheBootCostsNoCalmTime) {
   const ScratchFolder folder;
   const auto file = record_file(folder.path());
   Writer writer({.record_file = [file](const auto& /*guest*/) { return std::filesystem::path{file}; }});
-  writer.add_sighting("", sighting(100s - 1ms));
+  writer.add_sample("", sample(100s - 1ms));
   for (Nanos time = 101s; time <= 300s; time += 1s) {
     if (time % 20s == 10s) drop_out(time - 1s, 1s);
-    writer.add_sighting("", sighting(time));
+    writer.add_sample("", sample(time));
   }
   writer.write();
   for (int wait = 0; wait < 6000 && read_record(file).size() < 2; ++wait) std::this_thread::sleep_for(10ms);
@@ -423,7 +423,7 @@ TEST_F(RecordTest, NoFaultIsGoodHoweverTheLooksFallAndTheSystemClockIsSlewed) {
 TEST_F(RecordTest, NoChangedByteOrCutMakesTheRecordSayMore) {
   const ScratchFolder folder;
   const auto file = record_file(folder.path());
-  extend_record(file, {sighting(101s), sighting(120s)});
+  extend_record(file, {sample(101s), sample(120s)});
   std::string whole(std::filesystem::file_size(file), '\0');
   std::ifstream(file).read(whole.data(), std::ssize(whole));
   ++report.first_agent_id;
@@ -432,7 +432,7 @@ TEST_F(RecordTest, NoChangedByteOrCutMakesTheRecordSayMore) {
     changed[place] = static_cast<char>(changed[place] ^ 1);
     for (const std::string& bytes : {whole.substr(0, place), changed}) {
       std::ofstream(file) << bytes;
-      extend_record(file, {sighting(130s), sighting(140s)});
+      extend_record(file, {sample(130s), sample(140s)});
       record = read_record(file);
       ASSERT_EQ(story(), "no_record 100, good 130, not_watched 140");
     }
@@ -444,7 +444,7 @@ TEST_F(RecordTest, RotationKeepsTheNewestStretchesAndLosesNoneBetweenThem) {
   const auto file = record_file(folder.path());
   for (Nanos time = 102s; time <= 6000s; time += 1s) {
     drop_out(time - 500ms, 1ms);
-    extend_record(file, {sighting(time)});
+    extend_record(file, {sample(time)});
   }
   const Claims kept = claims_of(read_record(file));
   EXPECT_THAT(kept.size(), testing::AllOf(testing::Ge(4096), testing::Le(8200)));
@@ -466,7 +466,7 @@ TEST(RecordOnDisk, HasTheLookBeforeTheLastStretch) {
   const auto file = record_file(folder.path());
   RecordedGuest guest;
   guest.boot_id = 1;
-  for (const Nanos time : {101s, 102s, 103s}) extend_record(file, {guest.sighting(time)});
+  for (const Nanos time : {101s, 102s, 103s}) extend_record(file, {guest.sample(time)});
   std::array<transport::Snapshot<Stretch>, 2> slots;
   ASSERT_EQ(file_size(file), sizeof slots);
   std::ifstream(file).read(reinterpret_cast<char*>(&slots), sizeof slots);

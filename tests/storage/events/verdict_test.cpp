@@ -4,8 +4,8 @@
 
 #include <random>
 
+#include "storage/events/guest_count.h"
 #include "storage/events/incident.h"
-#include "storage/events/roll.h"
 
 namespace cotime::events {
 namespace {
@@ -50,21 +50,21 @@ TEST(Verdicts, ALineTellsOfWhatItsDropoutLeftUnconfirmedButNotOfAnOldPage) {
   EXPECT_THAT(unaccounted(claims, {1s, 29s}, false), ElementsAre(Period{10s, 20s}));
 }
 
-TEST(Roll, ASecondPassFillsNoGapInTheFirst) {
-  std::vector<Stretch> roll;
-  for (const Sighting& call :
-       {roll_call({0s, 10s}, 1, 0s), roll_call({20s, 30s}, 1, 0s), roll_call({5s, 40s}, 1, -25s)})
-    extend(roll, call);
-  EXPECT_THAT(with_unknown_guests(roll, {{{0s, 50s}}}, {}, {0s, 40s}),
+TEST(GuestCount, ASecondPassFillsNoGapInTheFirst) {
+  std::vector<Stretch> guest_count;
+  for (const GuestSample& call :
+       {count_sample({0s, 10s}, 1, 0s), count_sample({20s, 30s}, 1, 0s), count_sample({5s, 40s}, 1, -25s)})
+    extend(guest_count, call);
+  EXPECT_THAT(with_unknown_guests(guest_count, {{{0s, 50s}}}, {}, {0s, 40s}),
               ElementsAre(Period{10s + 1ns, 20s - 1ns}));
 }
 
 // The first pass may have gone on until second 30, and the second may have begun at second -15.
-TEST(Roll, AGapThatSpansAStepBackIsUnknownByTheDatesOfBothPasses) {
-  std::vector<Stretch> roll;
-  for (const Sighting& call : {roll_call({0s, 10s}, 1, 0s), roll_call({5s, 40s}, 1, -25s)})
-    extend(roll, call);
-  EXPECT_THAT(with_unknown_guests(roll, {{{0s, 50s}}}, {}, {0s, 40s}),
+TEST(GuestCount, AGapThatSpansAStepBackIsUnknownByTheDatesOfBothPasses) {
+  std::vector<Stretch> guest_count;
+  for (const GuestSample& call : {count_sample({0s, 10s}, 1, 0s), count_sample({5s, 40s}, 1, -25s)})
+    extend(guest_count, call);
+  EXPECT_THAT(with_unknown_guests(guest_count, {{{0s, 50s}}}, {}, {0s, 40s}),
               ElementsAre(Period{0s, 5s - 1ns}, Period{10s + 1ns, 30s - 1ns}));
 }
 
@@ -79,14 +79,14 @@ struct SteppedHost {
     shown.push_back({date(), date()});
   }
 
-  // It calls the roll as the daemon does.
+  // It counts the guests as the daemon does.
   void run_daemon() {
-    extend(roll, roll_call_by_folder({changed, date()}, 0, booted));
+    extend(guest_count, count_sample_by_folder({changed, date()}, 0, booted));
     for (unsigned look = 2 + random() % 20; look > 0; --look) {
       if (random() % 8 == 0) step();
       pass_a_second();
-      extend(roll, roll_call({date() - 1s - kDatingError, date()}, 0, booted));
-      extend(roll, roll_call_by_folder({changed, date()}, 0, booted));
+      extend(guest_count, count_sample({date() - 1s - kDatingError, date()}, 0, booted));
+      extend(guest_count, count_sample_by_folder({changed, date()}, 0, booted));
     }
   }
 
@@ -105,7 +105,7 @@ struct SteppedHost {
   }
 
   std::mt19937 random;
-  std::vector<Stretch> roll;
+  std::vector<Stretch> guest_count;
   Periods visits;
   Periods shown;
   Nanos booted{};
@@ -113,7 +113,7 @@ struct SteppedHost {
   Nanos uptime = 101s;
 };
 
-TEST(Roll, NoStepHidesAVisitInAnOutage) {
+TEST(GuestCount, NoStepHidesAVisitInAnOutage) {
   for (unsigned seed = 0; seed < 3000; ++seed) {
     SteppedHost host(seed);
     host.run_daemon();
@@ -122,70 +122,74 @@ TEST(Roll, NoStepHidesAVisitInAnOutage) {
       host.run_daemon();
     }
     for (const Period& visit : host.visits)
-      ASSERT_THAT(with_unknown_guests(host.roll, {}, {}, visit), ElementsAre(visit)) << seed;
+      ASSERT_THAT(with_unknown_guests(host.guest_count, {}, {}, visit), ElementsAre(visit)) << seed;
   }
 }
 
-TEST(Roll, StepsUnderARunningDaemonLoseNoTime) {
+TEST(GuestCount, StepsUnderARunningDaemonLoseNoTime) {
   for (unsigned seed = 0; seed < 3000; ++seed) {
     SteppedHost host(seed);
     host.run_daemon();
     for (const Period& moment : host.shown)
-      ASSERT_THAT(with_unknown_guests(host.roll, {}, {}, moment), IsEmpty()) << seed;
+      ASSERT_THAT(with_unknown_guests(host.guest_count, {}, {}, moment), IsEmpty()) << seed;
   }
 }
 
-TEST(Roll, AGapAtAStepIsFoundInARollThatHasNoUptimes) {
-  const std::vector<Stretch> roll{{.period = {0s, 10s}, .kind = Stretch::Kind::kRoll},
-                                  {.period = {5s, 40s}, .kind = Stretch::Kind::kRoll, .offset = -25s}};
-  EXPECT_THAT(with_unknown_guests(roll, {}, {}, {6s, 40s}), ElementsAre(Period{10s + 1ns, 30s - 1ns}));
+TEST(GuestCount, AGapAtAStepIsFoundInARollThatHasNoUptimes) {
+  const std::vector<Stretch> guest_count{
+      {.period = {0s, 10s}, .kind = Stretch::Kind::kGuestCount},
+      {.period = {5s, 40s}, .kind = Stretch::Kind::kGuestCount, .offset = -25s}};
+  EXPECT_THAT(with_unknown_guests(guest_count, {}, {}, {6s, 40s}), ElementsAre(Period{10s + 1ns, 30s - 1ns}));
 }
 
 // Release 0.7.0 has copied an uptime of the last boot into its own entries.
-TEST(Roll, AnInheritedUptimeNeitherMakesNorHidesAGap) {
-  const auto roll_with = [](Nanos inherited, Nanos after_step) {
+TEST(GuestCount, AnInheritedUptimeNeitherMakesNorHidesAGap) {
+  const auto guest_count_with = [](Nanos inherited, Nanos after_step) {
     const auto entry = [&](Period period, Nanos booted) {
-      return Stretch{
-          .period = period, .kind = Stretch::Kind::kRoll, .reached = HostTime{inherited}, .offset = booted};
+      return Stretch{.period = period,
+                     .kind = Stretch::Kind::kGuestCount,
+                     .reached = HostTime{inherited},
+                     .offset = booted};
     };
     return std::vector{entry({0s, 10s}, -inherited), entry({21s, 50s}, 20s), entry({after_step, 90s}, 15s)};
   };
-  EXPECT_THAT(with_unknown_guests(roll_with(1000h, 45s), {}, {}, {21s, 90s}), IsEmpty());
-  EXPECT_THAT(with_unknown_guests(roll_with(1s, 55s), {}, {}, {21s, 90s}),
+  EXPECT_THAT(with_unknown_guests(guest_count_with(1000h, 45s), {}, {}, {21s, 90s}), IsEmpty());
+  EXPECT_THAT(with_unknown_guests(guest_count_with(1s, 55s), {}, {}, {21s, 90s}),
               ElementsAre(Period{45s + 1ns, 60s - 1ns}));
 }
 
-TEST(Roll, AClockThatIsWrongAtABootPutsNoLaterTimeInDoubt) {
+TEST(GuestCount, AClockThatIsWrongAtABootPutsNoLaterTimeInDoubt) {
   for (const Nanos error : {Nanos{-1000h}, Nanos{1000h}}) {
-    std::vector<Stretch> roll;
-    for (const Sighting& call :
-         {roll_call({10s, 500s}, 0, 0s), roll_call({error + 610s, error + 620s}, 0, error + 600s),
-          roll_call({620s, 2000h}, 0, 600s)})
-      extend(roll, call);
-    EXPECT_THAT(with_unknown_guests(roll, {}, {}, {10s, 2000h}), ElementsAre(Period{500s + 1ns, 620s - 1ns}));
+    std::vector<Stretch> guest_count;
+    for (const GuestSample& call :
+         {count_sample({10s, 500s}, 0, 0s), count_sample({error + 610s, error + 620s}, 0, error + 600s),
+          count_sample({620s, 2000h}, 0, 600s)})
+      extend(guest_count, call);
+    EXPECT_THAT(with_unknown_guests(guest_count, {}, {}, {10s, 2000h}),
+                ElementsAre(Period{500s + 1ns, 620s - 1ns}));
   }
 }
 
-TEST(Roll, DatesThatWereSkippedAreNoGap) {
-  std::vector<Stretch> roll;
-  for (const Sighting& call :
-       {roll_call({0s, 10s}, 1, 0s), roll_call({30s, 35s}, 1, 20s), roll_call({10s, 40s}, 1, -5s)})
-    extend(roll, call);
-  EXPECT_THAT(with_unknown_guests(roll, {{{0s, 50s}}}, {}, {0s, 40s}), IsEmpty());
+TEST(GuestCount, DatesThatWereSkippedAreNoGap) {
+  std::vector<Stretch> guest_count;
+  for (const GuestSample& call :
+       {count_sample({0s, 10s}, 1, 0s), count_sample({30s, 35s}, 1, 20s), count_sample({10s, 40s}, 1, -5s)})
+    extend(guest_count, call);
+  EXPECT_THAT(with_unknown_guests(guest_count, {{{0s, 50s}}}, {}, {0s, 40s}), IsEmpty());
 }
 
-TEST(Roll, EveryGuestThatItCountsMustBeInTheLogs) {
-  std::vector<Stretch> roll;
-  for (const Sighting& call :
-       {roll_call({0s, 5s}, 1), roll_call({0s, 10s}, 1), roll_call({10s, 20s}, 2), roll_call({30s, 40s}, 1)})
-    extend(roll, call);
-  EXPECT_EQ(roll.size(), 3);
+TEST(GuestCount, EveryGuestThatItCountsMustBeInTheLogs) {
+  std::vector<Stretch> guest_count;
+  for (const GuestSample& call : {count_sample({0s, 5s}, 1), count_sample({0s, 10s}, 1),
+                                  count_sample({10s, 20s}, 2), count_sample({30s, 40s}, 1)})
+    extend(guest_count, call);
+  EXPECT_EQ(guest_count.size(), 3);
   const Periods steady{{0s, 50s}};
   const Period unseen{20s + 1ns, 30s - 1ns};
-  EXPECT_THAT(with_unknown_guests(roll, {steady, {{12s, 20s}}}, {}, {0s, 40s}), ElementsAre(unseen));
-  EXPECT_THAT(with_unknown_guests(roll, {steady}, {{-9s, 40s}}, {-9s, 40s}),
+  EXPECT_THAT(with_unknown_guests(guest_count, {steady, {{12s, 20s}}}, {}, {0s, 40s}), ElementsAre(unseen));
+  EXPECT_THAT(with_unknown_guests(guest_count, {steady}, {{-9s, 40s}}, {-9s, 40s}),
               ElementsAre(Period{10s, unseen.until}));
-  EXPECT_THAT(with_unknown_guests(roll, {steady}, {}, {1s, 9s}), IsEmpty());
+  EXPECT_THAT(with_unknown_guests(guest_count, {steady}, {}, {1s, 9s}), IsEmpty());
 }
 
 }  // namespace

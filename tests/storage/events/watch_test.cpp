@@ -123,8 +123,8 @@ TEST_P(NewTimescaleTest, ADeadAgentsDropoutIsDatedByTheTimescaleThatItWasOn) {
   const Moment now{35s + kUtcOffset, HostTime{35s + GetParam()}, 8};
   Timescales timescales(last_daemons.describe());
   timescales.note(now);
-  const Look look{monitor::condition_of(*region, false, now.reference), now, false,
-                  timescales.time_on(7, now)};
+  const GuestSnapshot look{monitor::condition_of(*region, false, now.reference), now, false,
+                           timescales.time_on(7, now)};
   EXPECT_THAT(log(watch.observe(look)), ElementsAre("agent_silent 30+"));
 }
 
@@ -320,9 +320,9 @@ TEST_F(WatchTest, AnOldReportOfAnUnboundedClockDatesItsDropoutsRightly) {
 
 TEST_F(WatchTest, ARegionThatIsBeingLetGoBlamesNoReference) {
   region->host_status.make_void();
-  const Look last = Look::at(*region);
+  const GuestSnapshot last = GuestSnapshot::at(*region);
   EXPECT_THAT(log(watch.observe(last)), IsEmpty());
-  EXPECT_EQ(last.sighting().outside, Reason::kNone);
+  EXPECT_EQ(last.sample().outside, Reason::kNone);
 }
 
 TEST_F(WatchTest, ADropoutThatARestoreReopensGetsNoLength) {

@@ -1,4 +1,4 @@
-#include "storage/events/roll.h"
+#include "storage/events/guest_count.h"
 
 #include <algorithm>
 #include <iterator>
@@ -10,7 +10,7 @@ namespace cotime::events {
 namespace {
 
 // The calls from one step of the system clock to the next.
-struct RollPass {
+struct CountedPass {
   Nanos booted{};
   Period uptime;  // From its first call to its last.
   Periods called;
@@ -21,10 +21,10 @@ Nanos uptime_at(Nanos date, const Stretch& call) {
 }
 
 // They are in the order of their writing.
-std::vector<RollPass> passes_in(const std::vector<Stretch>& roll) {
-  std::vector<RollPass> passes;
+std::vector<CountedPass> passes_in(const std::vector<Stretch>& guest_count) {
+  std::vector<CountedPass> passes;
   Nanos last_stored{};
-  for (const Stretch& call : roll) {
+  for (const Stretch& call : guest_count) {
     // Release 0.7.0 stores no uptime of its own. It leaves 0, or copies that of the entry before.
     const Nanos stored = call.reached.time_since_epoch();
     const bool is_own = std::exchange(last_stored, stored) != stored && stored != Nanos{};
@@ -34,13 +34,13 @@ std::vector<RollPass> passes_in(const std::vector<Stretch>& roll) {
     passes.back().uptime.until = uptime_at(call.period.until, call);
     passes.back().called.push_back(call.period);
   }
-  for (RollPass& pass : passes) pass.called = merged(std::move(pass.called));
+  for (CountedPass& pass : passes) pass.called = merged(std::move(pass.called));
   return passes;
 }
 
 // The uptime between the last call of one pass and the first of the next. The step may have come at any point
 // of it, so it is given by the dates of both. A reboot sets the uptime back, and so leaves none as a rule.
-Periods gap_at_step(const RollPass& before, const RollPass& after) {
+Periods gap_at_step(const CountedPass& before, const CountedPass& after) {
   Periods gap;
   for (const Nanos booted : {before.booted, after.booted}) {
     gap.push_back({clamped(Int128{before.uptime.until.count()} + booted.count() + 1),
@@ -49,9 +49,9 @@ Periods gap_at_step(const RollPass& before, const RollPass& after) {
   return gap;
 }
 
-// The dates of all the uptime in which the roll was not called. Another pass of those dates says nothing of
+// The dates of all the uptime in which no guests were counted. Another pass of those dates says nothing of
 // it.
-Periods uncalled(const std::vector<RollPass>& passes) {
+Periods uncalled(const std::vector<CountedPass>& passes) {
   Periods gaps;
   for (auto pass = passes.begin(); pass != passes.end(); ++pass) {
     const Period span{pass->called.front().since, pass->called.back().until};
@@ -62,20 +62,21 @@ Periods uncalled(const std::vector<RollPass>& passes) {
 }
 
 // `in_this_pass` is the first date of `period` that cannot be from before a step.
-Sighting call_from(Nanos in_this_pass, const Period& period, std::size_t guests, Nanos booted) {
-  const Sighting::Roll roll{period, static_cast<std::uint32_t>(guests), in_this_pass - booted};
-  return {.utc = period.until, .boot = {.utc = booted}, .roll = roll};
+GuestSample call_from(Nanos in_this_pass, const Period& period, std::size_t guests, Nanos booted) {
+  const GuestSample::GuestCount guest_count{period, static_cast<std::uint32_t>(guests),
+                                            in_this_pass - booted};
+  return {.utc = period.until, .boot = {.utc = booted}, .guest_count = guest_count};
 }
 
 }  // namespace
 
-std::filesystem::path roll_file(const std::filesystem::path& logs) { return logs / "roll"; }
+std::filesystem::path guest_count_file(const std::filesystem::path& logs) { return logs / "roll"; }
 
-Sighting roll_call(const Period& period, std::size_t guests, Nanos booted) {
+GuestSample count_sample(const Period& period, std::size_t guests, Nanos booted) {
   return call_from(period.since, period, guests, booted);
 }
 
-Sighting roll_call_by_folder(const Period& period, std::size_t guests, Nanos booted) {
+GuestSample count_sample_by_folder(const Period& period, std::size_t guests, Nanos booted) {
   return call_from(period.until, period, guests, booted);
 }
 
@@ -85,15 +86,15 @@ Nanos unchanged_since(const std::filesystem::path& regions) {
   return std::chrono::seconds{facts.st_ctim.tv_sec} + Nanos{facts.st_ctim.tv_nsec};
 }
 
-Periods with_unknown_guests(const std::vector<Stretch>& roll, const std::vector<Periods>& stays,
-                            const Periods& before_rolls, const Period& window) {
+Periods with_unknown_guests(const std::vector<Stretch>& guest_count, const std::vector<Periods>& stays,
+                            const Periods& before_counts, const Period& window) {
   // After going back to it, release 0.6.0 rewrites each guest's last stretch as its own, from its start.
-  const Periods since_rolls = roll.empty() ? Periods{} : Periods{{roll.front().period.since}};
-  Periods called = without(before_rolls, since_rolls);
-  Periods short_of_one = uncalled(passes_in(roll));
-  for (const Stretch& call : roll) {
+  const Periods since_counts = guest_count.empty() ? Periods{} : Periods{{guest_count.front().period.since}};
+  Periods called = without(before_counts, since_counts);
+  Periods short_of_one = uncalled(passes_in(guest_count));
+  for (const Stretch& call : guest_count) {
     const Period part = call.period.within(window);
-    if (call.kind != Stretch::Kind::kRoll || part.is_empty()) continue;
+    if (call.kind != Stretch::Kind::kGuestCount || part.is_empty()) continue;
     const auto known =
         std::ranges::count_if(stays, [&](const Periods& stay) { return overlaps(stay, part); });
     (std::cmp_less(known, call.tag) ? short_of_one : called).push_back(part);
