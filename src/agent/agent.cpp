@@ -132,7 +132,7 @@ json start_new_epoch(TimingLoop& loop, const std::atomic<bool>& ending, bool for
 }
 
 json prepare_for_suspend(TimingLoop& loop, const std::atomic<bool>& ending) {
-  loop.request_look();
+  loop.request_poll();
   loop.doorbell().ring();
   if (!await_report(loop, ending, [](const auto& report) {
         return !is_vouched(report.vouching.pauses) && report.error == kUnbounded;
@@ -178,7 +178,7 @@ class Agent {
       memory_lock.renew();  // The first time, which may be slow, comes before the watchdog expects a beat.
       monitor::log_shortfalls();
       rescuer.listen_for(control_.owners_calls());
-      if (!await_next_look(stop, pulse)) break;
+      if (!await_next_poll(stop, pulse)) break;
       context_.pacer->await_slack();
       mend_files();
       if (page_trouble_.stands() && platform::has_lost_runtime_folder(options_.clock.parent_path()))
@@ -200,11 +200,11 @@ class Agent {
   }
 
  private:
-  // A look at the files costs several rounds, so a service that cannot wait for the next one is ticked alone
+  // A poll of the files costs several rounds, so a service that cannot wait for the next one is ticked alone
   // meanwhile. False once it is time to stop.
-  bool await_next_look(const platform::StopSignal& stop, rescue::Pulse& pulse) {
-    for (const Countdown look{period()};;) {
-      const Nanos left = look.left();
+  bool await_next_poll(const platform::StopSignal& stop, rescue::Pulse& pulse) {
+    for (const Countdown wait{period()};;) {
+      const Nanos left = wait.left();
       Nanos rest = left;
       for (const auto& service : services_) rest = std::min(rest, std::max(service->period(), kShortestPoll));
       pulse.beat(rest);
@@ -242,8 +242,8 @@ class Agent {
 
   void watch_counter() {
     const auto link = links_.latest();
-    loop_.look_at_own_counter(
-        [&] { return counter_watch_.look(link->plugged_in() ? &link->region().host_status : nullptr); });
+    loop_.poll_own_counter(
+        [&] { return counter_watch_.poll(link->plugged_in() ? &link->region().host_status : nullptr); });
   }
 
   // Each is tried whatever became of the other, and again at the next tick.
@@ -284,7 +284,7 @@ class Agent {
     Nanos period = std::min(platform::supervisor_period().value_or(kIdlePeriod), kIdlePeriod);
     if (!options_.regions.empty()) {
       const HostTime published = host_time(links_.latest()->region().host_status.host_time_ns.load());
-      period = std::min(period, silence_.look(report, published));
+      period = std::min(period, silence_.poll(report, published));
     }
     // Most handles follow a lost page at once, and no time is known to be good until that has been seen.
     patience_ = writer_.has_stragglers() ? std::min(2 * patience_, kIdlePeriod) : kShortestPoll;

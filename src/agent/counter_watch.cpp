@@ -118,8 +118,8 @@ CounterWatch::CounterWatch(const Options& options)
     counter_.boot_id = transport::identity_of(platform::boot_id());
 }
 
-OwnCounter CounterWatch::look(records::HostStatus* host_status) {
-  const platform::MachineNews news = machine_.look();
+OwnCounter CounterWatch::poll(records::HostStatus* host_status) {
+  const platform::MachineNews news = machine_.poll();
   if (news.sources.tsc_withdrawn() && counter_.unsound == 0) {
     spdlog::error("the kernel has withdrawn the TSC; the clock has no bound until this guest is rebooted");
     counter_.unsound = 1;

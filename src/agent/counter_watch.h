@@ -34,7 +34,7 @@ class CounterWatch {
   explicit CounterWatch(const Options& options);
 
   // Raises the marker after a suspend, unless `host_status` is null because the region's device is gone.
-  [[nodiscard]] OwnCounter look(records::HostStatus* host_status);
+  [[nodiscard]] OwnCounter poll(records::HostStatus* host_status);
 
  private:
   platform::MachineWatch machine_;

@@ -7,8 +7,8 @@ namespace {
 
 using platform::Point;
 
-// Looks between two reads of the counter. A read in the way of the Sync would be hidden delay.
-constexpr int kLooksPerCheck = 2048;
+// Polls between two reads of the counter. A read in the way of the Sync would be hidden delay.
+constexpr int kPollsPerCheck = 2048;
 
 std::uint64_t& count_of(ptp::DiscardCounts& counts, ptp::Discard reason) {
   return counts[static_cast<std::size_t>(reason)];
@@ -63,12 +63,12 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   const RawTime sent = counter_.now();
   if (attempt.streamed) stream_request(link.region(), request.checksum, t3, exchange, record);
 
-  // The last look comes after the time is up, so that the guest's own stall does not count as a loss.
+  // The last poll comes after the time is up, so that the guest's own stall does not count as a loss.
   Nanos newest{};
   for (bool last = false; !exchange.complete();) {
-    for (int look = 0; look < kLooksPerCheck && !exchange.has_sync(); ++look)
+    for (int poll = 0; poll < kPollsPerCheck && !exchange.has_sync(); ++poll)
       take_sync(sync, path, exchange, record);
-    for (int look = 0; look < kLooksPerCheck && exchange.has_sync() && !exchange.complete(); ++look) {
+    for (int poll = 0; poll < kPollsPerCheck && exchange.has_sync() && !exchange.complete(); ++poll) {
       if (attempt.streamed) take_refreshed_sync(link.region().to_guest, newest, exchange);
       take_general(replies.delay_resp, seen.delay_resp, exchange, record.delay_resp);
       take_general(replies.follow_up, seen.follow_up, exchange, record.follow_up);
@@ -114,7 +114,7 @@ RawTime Exchanger::send(const Link& link, Path path,
 // need no fence.
 void Exchanger::stream_request(transport::GuestRegion& region, std::uint64_t checksum, RawTime t3,
                                ptp::Exchange& exchange, ExchangeRecord& record) {
-  for (int stamps = 0; stamps < kLooksPerCheck && !exchange.has_sync(); ++stamps) {
+  for (int stamps = 0; stamps < kPollsPerCheck && !exchange.has_sync(); ++stamps) {
     const Nanos correction = counter_.now_unordered() - t3;
     faults_.at(Point::kAfterSendStamp, Path::kLane);
     if (!region.to_host.write(checksum, correction)) break;
@@ -122,7 +122,7 @@ void Exchanger::stream_request(transport::GuestRegion& region, std::uint64_t che
   }
 }
 
-// The emulator drops the counter's fence, so the stamp could be taken while the look still misses the cache.
+// The emulator drops the counter's fence, so the stamp could be taken while the poll still misses the cache.
 // A plain message was sent even before that, but a hurried one may not have been. PAUSE holds the stamp back.
 inline RawTime Exchanger::stamp_arrival(Path path) {
   faults_.at(Point::kBeforeReceiveStamp, path);

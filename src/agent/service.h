@@ -79,12 +79,12 @@ class Service {
   virtual ~Service() = default;
 
   // All three run on one thread that the services share: on_round, then tick, then period. They are
-  // shown the first round after each of the agent's looks at its files, and each that has news for the event
+  // shown the first round after each of the agent's polls of its files, and each that has news for the event
   // log or a new failure. Work that may wait for a disk belongs on a service's own thread.
   virtual void on_round(const RoundRecord& /*round*/) {}
   virtual void tick() {}
   // The longest that it can now wait for its next tick. Ticks may come sooner. With a shorter period
-  // than this one, it also gets ticks between those looks.
+  // than this one, it also gets ticks between those polls.
   [[nodiscard]] virtual Nanos period() { return kIdlePeriod; }
 };
 

@@ -1,7 +1,7 @@
 // How soon a guest that is a process looks for new regions.
 //
 // A daemon that has fallen silent may come back with new ones, and the bound grows until they are found. But
-// samples are also overdue all the time on a full host, where each look takes CPU time from the rounds. Only
+// samples are also overdue all the time on a full host, where each poll takes CPU time from the rounds. Only
 // the time that the daemon publishes tells the two apart.
 #pragma once
 
@@ -13,8 +13,8 @@ namespace cotime::guest {
 
 class SilenceWatch {
  public:
-  // Call at each look. Gives the longest wait until the next, which lengthens an outage by an eighth at most.
-  [[nodiscard]] Nanos look(const records::GuestReport& report, HostTime published) {
+  // Call at each poll. Gives the longest wait until the next, which lengthens an outage by an eighth at most.
+  [[nodiscard]] Nanos poll(const records::GuestReport& report, HostTime published) {
     const bool moved = std::exchange(published_, published) != published;
     const bool lives = suspects_ && moved;
     suspects_ = report.since_last_sample > 2 * report.period && !lives;
@@ -23,7 +23,7 @@ class SilenceWatch {
 
  private:
   HostTime published_{};
-  bool suspects_ = false;  // Samples were overdue at the last look, so the time has moved since then.
+  bool suspects_ = false;  // Samples were overdue at the last poll, so the time has moved since then.
 };
 
 }  // namespace cotime::guest

@@ -110,7 +110,7 @@ rounds::Action TimingLoop::perform(const rounds::Sleep& chosen) {
       fitter_.fit(chosen, machine_.period(), !machine_.samples().empty(), ::sched_getcpu(), began);
   book(sleep.booking);  // First, since the daemon is waiting for it.
   if (!std::exchange(kept_model_, false)) {
-    fitter_.look_at(writer_.cycles(), began);
+    fitter_.read_cycles(writer_.cycles(), began);
     end_round();
   }
   unplug_guard_.reset();
@@ -285,7 +285,7 @@ void TimingLoop::follow_host() {
   own_.follow(own_counter_);
   OwnCounter own = own_.value();
   own.tick_scale = writer_.counter().tick_scale();
-  if (own.request != look_requests_.load()) own.suspending = 1;
+  if (own.request != poll_requests_.load()) own.suspending = 1;
   const Vouched vouched = vouch(own, launch_.value(), round_.host);
   statistics_.report().vouching = vouched.causes;
   assurances_ = vouched.assurances;
@@ -322,7 +322,7 @@ bool TimingLoop::disrupted() {
                               ? records::Dated{}
                               : (several ? status.marked_before : status.marked).load();
   circumstances_.lapse_was_read = writer_.lapse_was_read();
-  if (hook_may_have_run()) request_look();
+  if (hook_may_have_run()) request_poll();
   return true;
 }
 

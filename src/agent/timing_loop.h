@@ -44,12 +44,12 @@ class TimingLoop {
   void adopt(const Calibration& calibration) { offer_.write({++offers_, calibration}); }  // One at a time.
   // True from adopt() until the report shows what became of it. For the caller of that.
   [[nodiscard]] bool is_adopting() const { return offer_reported_.load() != offers_; }
-  // The counter is not trusted again until a look that begins after this.
-  void request_look() { ++look_requests_; }
-  template <class Look>
-  void look_at_own_counter(Look look) {
-    const std::uint64_t request = look_requests_.load();
-    OwnCounter counter = look();
+  // The counter is not trusted again until a poll that begins after this.
+  void request_poll() { ++poll_requests_; }
+  template <class Poll>
+  void poll_own_counter(Poll poll) {
+    const std::uint64_t request = poll_requests_.load();
+    OwnCounter counter = poll();
     counter.request = request;
     own_counter_.write(counter);
   }
@@ -136,7 +136,7 @@ class TimingLoop {
   std::uint64_t offer_counted_ = 0;  // In the statistics.
   bool timescale_is_new_ = false;
   bool was_rung_ = false;    // A reader ended the last sleep.
-  bool skimmed_ = false;     // This round began with no look at the page.
+  bool skimmed_ = false;     // This round began with no poll of the page.
   bool kept_model_ = false;  // And it has ended so, with nothing to report.
   sync::Assurances assurances_;
 
@@ -145,7 +145,7 @@ class TimingLoop {
   std::uint64_t offers_ = 0;
   std::atomic<std::uint64_t> offer_reported_ = 0;
   transport::Checksummed<OwnCounter> own_counter_{};
-  std::atomic<std::uint64_t> look_requests_ = 0;
+  std::atomic<std::uint64_t> poll_requests_ = 0;
   transport::Checksummed<sync::FailureRecord> noted_{};
   platform::Doorbell doorbell_;
   ConsentSlot consent_slot_;

@@ -128,7 +128,7 @@ void run_daemon(const Options& options) {
           rounds::cores_to_spin_on(platform::inherited_cores().size(), startup_boost.granted() > 0),
       .may_change_epoch = static_cast<std::uint8_t>(options.may_change_epoch)};
   ReferenceMonitor reference_monitor(options, reference, info.host_id);
-  reference_monitor.look(info, folder.port_table());
+  reference_monitor.poll(info, folder.port_table());
   folder.note_reference(info.timescale, reference.code());
 
   // Time is served first: after a crash, the guests' bounds are growing.
@@ -184,7 +184,7 @@ void run_daemon(const Options& options) {
     if (info.reference != state) log_reference(state);
     info.reference = state;
     reference_monitor.hear(*answers);
-    reference_monitor.look(info, *responders.port_table(), folder.only_guests_changed());
+    reference_monitor.poll(info, *responders.port_table(), folder.only_guests_changed());
     briefer.tick();
     folder.note_reference(info.timescale, reference.code());
     for (const auto& service : services) service->tick();
@@ -194,7 +194,7 @@ void run_daemon(const Options& options) {
     info.demand = demand_of(*responders.port_table(), reference.now());
     ++info.serial;
     announce(*responders.port_table(), info, reference.now());
-    ++reference.news().looks;
+    ++reference.news().polls;
     if (alive) platform::send_sign_of_life();
     due = read_clock(CLOCK_MONOTONIC) + period();
   }

@@ -43,8 +43,8 @@ Standby standby_by(const StandbyFacts& facts) {
   return {state, facts.pid, can_serve && is_needed, facts.duty};
 }
 
-Standby look_at_standby(const std::filesystem::path& regions, std::optional<pid_t> daemon,
-                        std::size_t served_guests) {
+Standby probe_standby(const std::filesystem::path& regions, std::optional<pid_t> daemon,
+                      std::size_t served_guests) {
   return standby_by({.pid = regions::standby_of(regions),
                      .duty = read_duty(regions).value_or(records::DutyReport{}),
                      .daemon_runs = daemon.has_value(),

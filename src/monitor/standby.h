@@ -42,7 +42,7 @@ struct StandbyFacts {
 [[nodiscard]] Standby standby_by(const StandbyFacts& facts);
 
 // It does not wait.
-[[nodiscard]] Standby look_at_standby(const std::filesystem::path& regions, std::optional<pid_t> daemon,
-                                      std::size_t served_guests);
+[[nodiscard]] Standby probe_standby(const std::filesystem::path& regions, std::optional<pid_t> daemon,
+                                    std::size_t served_guests);
 
 }  // namespace cotime::monitor

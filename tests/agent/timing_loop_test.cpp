@@ -38,7 +38,7 @@ class TimingThread : public testing::Test {
 
   template <class Holds>
   [[nodiscard]] bool comes_to_report(Holds holds) {
-    for (int look = 0; look < 2000 && !holds(loop.report()); ++look) std::this_thread::sleep_for(5ms);
+    for (int poll = 0; poll < 2000 && !holds(loop.report()); ++poll) std::this_thread::sleep_for(5ms);
     return holds(loop.report());
   }
 
@@ -154,7 +154,7 @@ TEST_F(BesideACycle, TheTimingThreadBooksItsRoundsInTheSlackAndSleepsUntilThen) 
   rescue::Pulse pulse;
   TimingLoop loop{{.paths = {.ring = false, .lane = true}}, links, writer, *this, pulse};
   const std::jthread thread{[&](const std::stop_token& stop) { loop.run(stop); }};
-  for (int look = 0; look < 6000 && rounds_in_slack < kEnough; ++look) std::this_thread::sleep_for(5ms);
+  for (int poll = 0; poll < 6000 && rounds_in_slack < kEnough; ++poll) std::this_thread::sleep_for(5ms);
   EXPECT_GE(rounds_in_slack, kEnough);
 }
 

@@ -118,11 +118,11 @@ TEST_F(DeviceAccess, AGuestThatMarksItsOwnResumeLocksNothingAndKeepsTheHostsAlar
   const records::Signal before = status.signal();
   platform::announce_suspend(guest::suspend_notice(options));
   guest::CounterWatch watch(options);
-  static_cast<void>(watch.look(&status));
+  static_cast<void>(watch.poll(&status));
   std::filesystem::remove(guest::suspend_notice(options));
 
   const AccessTrap trapped = trap();
-  static_cast<void>(watch.look(&status));
+  static_cast<void>(watch.poll(&status));
   EXPECT_EQ(trapped.counts().locked, 0);
   EXPECT_NE(status.signal().marker(), before.marker());
   EXPECT_NE(status.signal().marker(), status.dated_marker.load());

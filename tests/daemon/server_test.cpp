@@ -254,7 +254,7 @@ TEST_F(Served, AResponderThatSleptThroughATroubleRaisesNoAlarmAndVouchesForNothi
   hooks_.failing = true;
   standing_.alarm_raised(awake.check());
   hooks_.failing = false;
-  reference_.news().looks += 2;
+  reference_.news().polls += 2;
   std::this_thread::sleep_for(host::kHoldDown * 2);
   static_cast<void>(awake.check());
   EXPECT_TRUE(asleep.check().fine());

@@ -51,7 +51,7 @@ bool MachineWatch::stirred() const {
          words_of(device_events_) != device_events_seen_;
 }
 
-MachineNews MachineWatch::look(bool notice_may_have_come) {
+MachineNews MachineWatch::poll(bool notice_may_have_come) {
   const Nanos most = most_slept();
   const bool slept = least_slept() > most_slept_;
   most_slept_ = slept ? most_slept() : most;

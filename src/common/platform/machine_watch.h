@@ -14,28 +14,28 @@ void announce_suspend(const std::filesystem::path& notice);
 
 struct MachineNews {
   ClockSources sources;
-  bool source_changed = false;  // Since the last look.
+  bool source_changed = false;  // Since the last poll.
   bool suspending = false;      // A suspend has been announced, and is not over.
-  bool resumed = false;         // One has ended since the last look, announced or not.
+  bool resumed = false;         // One has ended since the last poll, announced or not.
   bool slept = false;           // And the machine was really suspended.
-  bool cpu_started = false;     // One has been brought online since the last look.
+  bool cpu_started = false;     // One has been brought online since the last poll.
 };
 
 class MachineWatch {
  public:
-  // Only a host needs `cpu_started`, which costs a look at every CPU. With no notice, it sees a suspend only
+  // Only a host needs `cpu_started`, which costs a poll of every CPU. With no notice, it sees a suspend only
   // afterwards.
   enum class Cpus { kIgnored, kWatched };
   MachineWatch(std::filesystem::path suspend_notice, Cpus cpus);
 
-  // False unless a look could find that the TSC has been withdrawn or a CPU started. It is much cheaper.
+  // False unless a poll could find that the TSC has been withdrawn or a CPU started. It is much cheaper.
   [[nodiscard]] bool stirred() const;
 
   // Reads a few small files. Takes the notice away once the suspend has happened.
   //
   // The search for a name that is not there waits for whoever is changing the folder, however long that one
-  // waits for a core. So a caller who knows that no notice has come since the last look should say so.
-  [[nodiscard]] MachineNews look(bool notice_may_have_come = true);
+  // waits for a core. So a caller who knows that no notice has come since the last poll should say so.
+  [[nodiscard]] MachineNews poll(bool notice_may_have_come = true);
 
  private:
   std::filesystem::path suspend_notice_;
@@ -44,7 +44,7 @@ class MachineWatch {
   std::string device_events_seen_;
   std::uint64_t last_cpu_start_;
   MachineNews last_;
-  Nanos most_slept_;  // Since the boot, as of the last look.
+  Nanos most_slept_;  // Since the boot, as of the last poll.
 };
 
 }  // namespace cotime::platform

@@ -51,7 +51,7 @@ class BoostScope {
 
 void Policy::run() {
   // A thread that got nowhere in its turn may be waiting for a lock that another starved thread holds.
-  for (bool stuck = false; await_next_look();) {
+  for (bool stuck = false; await_next_poll();) {
     stuck = rescue(stuck);
     if (gives_way() && !rest(kRestInACrowd)) return;
   }
@@ -61,14 +61,14 @@ void Policy::run() {
 bool Policy::gives_way() const { return failed_turns_ >= 2; }
 
 // False once it is time to stop.
-bool Policy::await_next_look() {
+bool Policy::await_next_poll() {
   const Pulse::Time began = scheduler_.now();
   const Pulse::Time soonest = began + std::min(kTurn, pulses_.timing.slack());
   if (!starving_ && !command_ && !scheduler_.await_alarm()) return false;
   if (scheduler_.now() - began >= kCrowdIsOver) failed_turns_ = 0;
   std::ranges::transform(pulses_.both(), cpu_times_.begin(),
                          [this](const Pulse* pulse) { return scheduler_.cpu_time_of(pulse->thread()); });
-  return starving_ ? rest(next_look() - scheduler_.now()) : rest(soonest - scheduler_.now(), next_look());
+  return starving_ ? rest(next_poll() - scheduler_.now()) : rest(soonest - scheduler_.now(), next_poll());
 }
 
 // Returns whether a thread was lent a priority, and is still overdue.
@@ -148,7 +148,7 @@ Pulse::Time Policy::rescue_time(const Pulse& pulse) const {
 }
 
 // A thread that has not begun may do so at any moment.
-Pulse::Time Policy::next_look() const {
+Pulse::Time Policy::next_poll() const {
   const Pulse::Time timing = rescue_time(pulses_.timing);
   const Pulse::Time main = rescue_time(pulses_.main);
   return std::max(timing, main) == Pulse::Time::max() ? scheduler_.now() : std::min(timing, main);

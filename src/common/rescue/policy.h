@@ -31,7 +31,7 @@ constexpr Nanos kLeastSlack = std::chrono::milliseconds{1};
 // A guest with no margin has no dropout to fear. If it sleeps long, it is making room for a crowd or for a
 // daemon that is starting, and prompt rescues would take that room.
 //
-// Each look of a rescuer may interrupt a neighbour's round. So the more `guests` there are, the more of a
+// Each poll of a rescuer may interrupt a neighbour's round. So the more `guests` there are, the more of a
 // short margin goes to the slack.
 [[nodiscard]] constexpr Nanos slack_within(Nanos holdover_margin, Nanos sleep, std::int64_t guests = 1) {
   const Nanos slack = holdover_margin > Nanos::zero() ? (holdover_margin - kWaitForAGap) / 8
@@ -57,18 +57,18 @@ class Policy {
     Pulse::Time began;
     Pulse::Time progressed;
     Nanos cpu_time{};  // Of those threads, by then.
-    Pulse::Time due;   // The next look or slice.
+    Pulse::Time due;   // The next poll or slice.
     bool starved = false;
   };
 
   [[nodiscard]] bool gives_way() const;
-  [[nodiscard]] bool await_next_look();
+  [[nodiscard]] bool await_next_poll();
   [[nodiscard]] bool rescue(bool with_all_threads);
   void end_turn(Pulse::Time began);
   [[nodiscard]] bool await_gap(Pulse::Time began, Nanos time);
   [[nodiscard]] Threads starved(Pulse::Time now) const;
   [[nodiscard]] Pulse::Time rescue_time(const Pulse& pulse) const;
-  [[nodiscard]] Pulse::Time next_look() const;
+  [[nodiscard]] Pulse::Time next_poll() const;
   void give_slice() const;  // To all but the timing thread.
   void attend_to_command(Pulse::Time now);
   [[nodiscard]] bool rest(Nanos time, Pulse::Time idle_until = {});
@@ -76,8 +76,8 @@ class Policy {
   const Pulses& pulses_;
   int priority_;
   Scheduler& scheduler_;
-  std::array<Nanos, 2> cpu_times_{};  // Of the two threads, at the last look.
-  bool starving_ = false;             // The last look found no gap in a controller's work.
+  std::array<Nanos, 2> cpu_times_{};  // Of the two threads, at the last poll.
+  bool starving_ = false;             // The last poll found no gap in a controller's work.
   Pulse::Time lifted_at_;             // When the last turn above a controller began.
   int hasty_turns_ = 0;
   int failed_turns_ = 0;  // In a row.

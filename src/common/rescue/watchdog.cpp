@@ -18,7 +18,7 @@ namespace {
 
 // A freeze of any length counts as one of these.
 constexpr int kSteps = 100;
-constexpr int kLooks = 10;  // At the agent's threads, in the same time.
+constexpr int kPolls = 10;  // At the agent's threads, in the same time.
 
 Pulses* share_pulses() {
   void* page = ::mmap(nullptr, sizeof(Pulses), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -52,14 +52,14 @@ bool has_stopped(const Pulse& pulse, const Pulse& other, Nanos patience) {
   if (due > std::chrono::steady_clock::now()) return false;
   const pid_t agent = ::getppid();
   const Nanos enough = cpu_time_of(agent) + patience / 10;
-  platform::sleep_for(patience / kLooks);
-  for (int looks = 0; pulse.due() == due;) {
-    const bool other_is_punctual = other.due() > std::chrono::steady_clock::now() - patience / kLooks;
+  platform::sleep_for(patience / kPolls);
+  for (int polls = 0; pulse.due() == due;) {
+    const bool other_is_punctual = other.due() > std::chrono::steady_clock::now() - patience / kPolls;
     if (cpu_time_of(agent) < enough &&
         is_kept_waiting(agent, pulse.thread(), other_is_punctual ? other.thread() : 0)) {
-      platform::sleep_for(patience / kLooks);
-    } else if (looks++ < kLooks) {
-      for (int step = 0; step < kSteps / kLooks; ++step) platform::sleep_for(patience / kSteps);
+      platform::sleep_for(patience / kPolls);
+    } else if (polls++ < kPolls) {
+      for (int step = 0; step < kSteps / kPolls; ++step) platform::sleep_for(patience / kSteps);
     } else {
       return pulse.due() == due;
     }

@@ -35,7 +35,7 @@ class Collector {
     regions.reserve(views.size());
     for (const GuestView& view : views)
       regions.push_back({view.name, &view.region->as<transport::GuestRegion>()});
-    const monitor::Standby standby = monitor::look_at_standby(
+    const monitor::Standby standby = monitor::probe_standby(
         options_.regions, ::getpid(), std::ranges::count(views, false, &GuestView::deleted));
     return metrics_text(options_, daemon, heartbeats_.conditions(regions), translation, utc_dropouts,
                         may_have_lost_vm, standby);

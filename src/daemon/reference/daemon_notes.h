@@ -66,14 +66,14 @@ struct RateEvidence {
   ReferenceRate rate;
 };
 
-// All that one look at the system clock leaves for the next, whichever process takes that.
+// All that one sample of the system clock leaves for the next, whichever process takes that.
 struct SystemClockState {
   std::uint64_t terms = 0;   // As records::Duty has them.
   std::uint64_t origin = 0;  // Drawn by the daemon that began this model.
   SystemClockModel model{std::nullopt};
   UtcDropoutCounter counter;
-  HostTime looked{};
-  HostTime boot{};                  // The host's, by the reference at the last look.
+  HostTime sampled{};
+  HostTime boot{};                  // The host's, by the reference at the last sample.
   bool has_unknown_keeper = false;  // A program that cannot be asked has kept the system clock.
   records::Translation published;
 };

@@ -44,7 +44,7 @@ class Reference {
     std::atomic<std::uint64_t> terms = 0;  // As records::Duty has them.
     std::atomic<records::ReferenceState> last_trouble = records::ReferenceState::kFine;
     std::atomic<std::uint64_t> troubles = 0;  // Raised after last_trouble is set.
-    std::atomic<std::uint64_t> looks = 0;     // Raised once guests have been told what a look found.
+    std::atomic<std::uint64_t> polls = 0;     // Raised once guests have been told what a poll found.
     mutable std::atomic<std::uint64_t> troubles_heard = 0;  // By some responder.
     // These are set before the responders start.
     std::shared_ptr<DaemonNotes> notes = std::make_shared<DaemonNotes>();

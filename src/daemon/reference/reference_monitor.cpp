@@ -78,8 +78,8 @@ bool ReferenceMonitor::wait(const platform::StopSignal& stop, Nanos end, int als
   return true;
 }
 
-void ReferenceMonitor::look(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet) {
-  const platform::MachineNews news = machine_.look(!folder_is_quiet);
+void ReferenceMonitor::poll(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet) {
+  const platform::MachineNews news = machine_.poll(!folder_is_quiet);
   reference_.mend();
   const bool new_timescale = timescale_.update();
   if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");

@@ -16,7 +16,7 @@
 
 namespace cotime::host {
 
-// Between two looks of the daemon's main thread.
+// Between two polls of the daemon's main thread.
 constexpr Nanos kTickPeriod = std::chrono::milliseconds{250};
 
 // The kernel announces a withdrawn TSC to no unprivileged program. Each poll costs a wake-up, which
@@ -37,14 +37,14 @@ class ReferenceMonitor {
   [[nodiscard]] bool wait(const platform::StopSignal& stop, Nanos end, int also) const;
   [[nodiscard]] bool stirred() const { return machine_.stirred(); }
 
-  // Tells the responders, `info` and each guest's HostStatus. `folder_is_quiet`: since the last look, only
+  // Tells the responders, `info` and each guest's HostStatus. `folder_is_quiet`: since the last poll, only
   // guests' entries have changed in the folder of regions.
-  void look(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet = false);
+  void poll(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet = false);
 
-  // What the time daemon has said of the system clock, for the next look.
+  // What the time daemon has said of the system clock, for the next poll.
   void hear(const SourceAnswers& answers);
 
-  // Tells newcomers what the last look found.
+  // Tells newcomers what the last poll found.
   void tell_newcomers(std::span<const Member> newcomers);
 
  private:

@@ -112,7 +112,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
   const RawTime before = counter_.now();
   const HostTime reference = reference_.now();
   const RawTime after = counter_.now();
-  const std::uint64_t looks = news.looks;
+  const std::uint64_t polls = news.polls;
   const std::uint64_t troubles = news.troubles;
   const auto begin_again = [&] {
     troubles_seen_ = word.troubles;
@@ -121,7 +121,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
     last_trouble_ = after;
     if (role_ == Role::kStandby) daemon_needed_until_ = read_clock(CLOCK_MONOTONIC_RAW) + kHoldDown;
     // One may have begun before the trouble, and a steered reference's new rate is measured between two.
-    looks_needed_ = looks + (reference_.steered() ? 3 : 2);
+    polls_needed_ = polls + (reference_.steered() ? 3 : 2);
   };
   if (word.troubles != troubles_seen_) begin_again();
   const ReferenceState found =
@@ -129,7 +129,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
   last_check_ = after;
   if (found == ReferenceState::kFine) {
     take_up_raised_limit();
-    const bool over = !word.fine() && word.alarm_owed == 0 && settled() && looks >= looks_needed_;
+    const bool over = !word.fine() && word.alarm_owed == 0 && settled() && polls >= polls_needed_;
     if (over) standing_.end_trouble(word);
     if (reference_.steered() && word.fine() && settled()) {
       news.notes->reference.write(turn, {reference_.timescale(), reference, evidence_.tick_scale, origin_,

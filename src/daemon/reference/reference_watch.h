@@ -74,7 +74,7 @@ class ReferenceWatch {
   double raised_ppm_ = 0;  // Above the last daemon's limit, until the first check has passed.
   RawTime last_check_ = RawTime::min();
   std::uint32_t troubles_seen_ = 0;
-  std::uint64_t looks_needed_ = 0;
+  std::uint64_t polls_needed_ = 0;
   std::int64_t origin_ = 0;
   RawTime last_trouble_{-kHoldDown};
   Nanos daemon_needed_until_{};  // As records::Duty has its times.

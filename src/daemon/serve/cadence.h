@@ -19,9 +19,9 @@ constexpr std::size_t kResponders = 4;
 // A standby serves while the daemon is this late for a tick. It looks twice after each tick, this far apart,
 // so that UTC and TAI go on even if one of its threads is held up too.
 constexpr Nanos kDaemonLate{1'500'000};
-constexpr Nanos kStandbyLooks{2'000'000};
+constexpr Nanos kStandbyPolls{2'000'000};
 
-// While it listens: between two checks of the reference, and two looks at the port table.
+// While it listens: between two checks of the reference, and two polls of the port table.
 constexpr Nanos kHousePeriod{250'000};
 
 // A guest that has been silent for this long since its last reply has ended its burst.

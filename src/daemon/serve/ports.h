@@ -115,7 +115,7 @@ class Ports {
     for (count = std::min(count, expected_.size()); count > 0; --count) {
       cursor_ = cursor_ + 1 < expected_.size() ? cursor_ + 1 : 0;
       Port& port = *expected_[cursor_];
-      // The rate limit comes first: even a look at a flooded lane costs a cache miss.
+      // The rate limit comes first: even a poll of a flooded lane costs a cache miss.
       if (!port.taken->rate_limit.lane.spent(now) && port.lane_changed()) watch(port, now);
     }
   }

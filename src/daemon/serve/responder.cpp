@@ -211,19 +211,19 @@ HostTime Responder::attend(const std::stop_token& stop) {
     if (!has_finished(now)) continue;
     if (polls ? schedule.guests == 0 : !schedule.listens(now))
       return next_turn(now, schedule, rounds::kShortestSleep);
-    // A look at the bookings delays whatever arrives meanwhile, so it takes a small share of the time.
+    // A poll of the bookings delays whatever arrives meanwhile, so it takes a small share of the time.
     at_least = polls ? kHousePeriod : Nanos{5000 + 20 * schedule.guests};
   }
-  return next_look();
+  return next_poll();
 }
 
 // For a responder that may not serve. The threads of an idle standby take turns, so that each wakes in every
 // other tick.
-HostTime Responder::next_look() const {
+HostTime Responder::next_poll() const {
   const HostTime last = std::max(house_kept_, HostTime{});
   if (on_duty_) return rounds::next_multiple(last, kTick);
   const int number = static_cast<int>(number_);
-  return rounds::next_multiple(last, 2 * kTick, kTick * (number % 2) + kStandbyLooks * (1 + number / 2));
+  return rounds::next_multiple(last, 2 * kTick, kTick * (number % 2) + kStandbyPolls * (1 + number / 2));
 }
 
 bool Responder::is_dismissed() const {

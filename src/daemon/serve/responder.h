@@ -76,7 +76,7 @@ class Responder {
   [[nodiscard]] bool is_standby() const { return group_.options.role == Role::kStandby; }
   [[nodiscard]] bool is_dismissed() const;
   void follow_duty(HostTime now);
-  [[nodiscard]] HostTime next_look() const;
+  [[nodiscard]] HostTime next_poll() const;
   void raise_alarms(ReferenceStanding::Word standing);
   void note_kept();
   void publish(HostTime now, ReferenceStanding::Word vouched);

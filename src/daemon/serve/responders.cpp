@@ -16,10 +16,10 @@ namespace {
 constexpr std::chrono::milliseconds kStarvedAfter{200};
 constexpr std::chrono::minutes kRoamsFor{1};
 
-// One that has not run for so long, though it was given a working core, has hung. The looks are counted too,
+// One that has not run for so long, though it was given a working core, has hung. The polls are counted too,
 // since a freeze of the whole daemon stops them all.
 constexpr std::chrono::seconds kHungAfter{2};
-constexpr int kLooksUntilHung = 8;
+constexpr int kPollsUntilHung = 8;
 
 }  // namespace
 
@@ -74,9 +74,9 @@ bool Responders::supervise() {
 }
 
 bool Responders::are_alive() const {
-  const auto has_moved = [](const Progress& progress) { return progress.idle_looks == 0; };
+  const auto has_moved = [](const Progress& progress) { return progress.idle_polls == 0; };
   const auto has_hung = [now = Steady::now()](const Progress& progress) {
-    return progress.idle_looks == kLooksUntilHung && now - progress.moved > kHungAfter;
+    return progress.idle_polls == kPollsUntilHung && now - progress.moved > kHungAfter;
   };
   const auto all = std::span(progress_).first(threads_.size());
   return std::ranges::any_of(all, has_moved) && std::ranges::none_of(all, has_hung);
@@ -94,7 +94,7 @@ void Responders::place() {
     const std::uint64_t beats = responders_[number]->heartbeats();
     const bool moved = std::exchange(progress.beats, beats) != beats;
     if (moved) progress.moved = now;
-    progress.idle_looks = moved ? 0 : std::min(progress.idle_looks + 1, kLooksUntilHung);
+    progress.idle_polls = moved ? 0 : std::min(progress.idle_polls + 1, kPollsUntilHung);
     if (now - progress.moved > kStarvedAfter) {
       progress.roams_until = now + kRoamsFor;
       // The kernel's throttle gives no turn to a real-time thread that another outranks.

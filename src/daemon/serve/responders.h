@@ -39,7 +39,7 @@ class Responders {
     std::uint64_t beats = 0;
     Steady::time_point moved = Steady::now();
     Steady::time_point roams_until;
-    int idle_looks = 0;  // Since it last moved.
+    int idle_polls = 0;  // Since it last moved.
   };
 
   void place();

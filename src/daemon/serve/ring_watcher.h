@@ -29,7 +29,7 @@ class RingWatcher {
   // Gives `take` a copy of each slot that has a new checksum, and returns how many. A stamp taken there is
   // never earlier than the message's arrival, whatever a neighbour does to the slot afterwards.
   template <class Take>
-  std::size_t look(Take take) {
+  std::size_t poll(Take take) {
     std::size_t found = 0;
     const auto& slots = ring_->slots;
     auto& seen = taken_.slots;

@@ -13,7 +13,7 @@ using platform::Queue;
 
 constexpr int kPassesPerWork = 16;
 
-// One look at a crowded ring takes as long as a hundred passes over a lane.
+// One poll of a crowded ring takes as long as a hundred passes over a lane.
 constexpr int kPassesOverLanesAlone = 256;
 
 // A flood makes each pass slow, and must not put off the next sweep of the lanes.
@@ -66,7 +66,7 @@ void Server::work(HostTime now) {
   ports_.sweep(lanes, now);
   swept_ += lanes;
 
-  // Each look at a crowded ring waits for cache misses. A burst on a lane goes first, so that no neighbour
+  // Each poll of a crowded ring waits for cache misses. A burst on a lane goes first, so that no neighbour
   // can delay it.
   const bool lanes_first = !ports_.watched().empty() && std::chrono::abs(now - last_crowded_) < kCrowdedFor;
   std::size_t taken = 0;
@@ -74,7 +74,7 @@ void Server::work(HostTime now) {
   const int passes = lanes_first ? kPassesOverLanesAlone : kPassesPerWork;
   for (int pass = 0; pass < passes && (lanes_first || taken < kMostTakenPerWork); ++pass) {
     if (pass == 0 || !lanes_first) {
-      taken += ring_.look(take);
+      taken += ring_.poll(take);
       serve_ring();
     }
     for (Port* port : ports_.watched()) {
@@ -105,11 +105,11 @@ void Server::take_from_ring(const EventSnapshot& snapshot) {
   last_crowded_ = now_;
 }
 
-// In order, for as long as the device behind the ring is free, but never for long between two looks.
+// In order, for as long as the device behind the ring is free, but never for long between two polls.
 void Server::serve_ring() {
-  constexpr int kMostBetweenLooks = 8;
+  constexpr int kMostBetweenPolls = 8;
   bool shrank = false;
-  for (int served = 0; served < kMostBetweenLooks && !ring_.empty() && !faults_.ring_occupied(); ++served) {
+  for (int served = 0; served < kMostBetweenPolls && !ring_.empty() && !faults_.ring_occupied(); ++served) {
     const Parcel parcel = ring_.pop();
     shrank = true;
     if (parcel.port != RingWatcher::kTrafficPort) {
@@ -153,7 +153,7 @@ std::optional<Parcel> Server::admit(const EventSnapshot& snapshot, HostTime ente
   return Parcel{event->widened(), entered, sender->number, path};
 }
 
-// The booking comes second, so that a quiet ring costs no look at it.
+// The booking comes second, so that a quiet ring costs no poll of it.
 bool Server::pay_for_ring(Port& named) {
   if (unbooked_on_ring_.spent(now_))
     return named.ring_credit.spend(named.region->next_round_ns.load(std::memory_order_relaxed));
@@ -178,20 +178,20 @@ void Server::answer(const Parcel& request) {
   const bool is_standby = responder_ >= kResponders;
   if (is_standby && port->region->host_status.host_time_ns == 0) return;
   const bool streamed = delay_req->streamed && request.path == Path::kLane;
-  const auto look =
+  const auto sample =
       streamed ? quickest_sample(request, *port) : ptp::ArrivalSample<HostTime>{request.entered};
 
   faults_.at(Point::kBeforeServeStamp, request.path, request.port);
   const HostTime served = reference_.now();  // Both t4 and t1.
   faults_.at(Point::kAfterServeStamp, request.path, request.port);
-  if (ns(request.entered) < 0 || look.at < request.entered || served < look.at) return;
+  if (ns(request.entered) < 0 || sample.at < request.entered || served < sample.at) return;
 
   const auto reply = [&](const ptp::Message& message) {
     send({ptp::encode(message, request.packet.nonce), served, request.port, request.path});
   };
   ++counts_.requests[request.path];
-  reply(look.correction > Nanos::zero()
-            ? ptp::delay_resp_for(*delay_req, reference_.timescale(), look)
+  reply(sample.correction > Nanos::zero()
+            ? ptp::delay_resp_for(*delay_req, reference_.timescale(), sample)
             : ptp::delay_resp_for(*delay_req, reference_.timescale(), request.entered, served));
   reply(ptp::sync_for({reference_.timescale(), request.port}, 0, served, streamed));
 }
@@ -200,8 +200,8 @@ ptp::ArrivalSample<HostTime> Server::quickest_sample(const Parcel& request, cons
   faults_.streaming();
   const std::uint64_t checksum = transport::snapshot_of(request.packet).checksum;
   ptp::ArrivalSample<HostTime> quickest{request.entered};
-  const HostTime until = reference_.now() + ptp::kLookingSpan;
-  for (int looks = 0; looks < kMostInStream; ++looks) {
+  const HostTime until = reference_.now() + ptp::kPollingSpan;
+  for (int polls = 0; polls < kMostInStream; ++polls) {
     const std::optional<Nanos> correction = port.region->to_host.read(checksum);
     faults_.at(Point::kBeforeArrivalStamp, Path::kLane, port.number);
     const HostTime stamp = reference_.now();
@@ -257,7 +257,7 @@ void Server::deliver_sync(const Parcel& parcel, Port& port) {
   send({ptp::encode(ptp::follow_up_for(sync, left), parcel.packet.nonce), left, port.number, parcel.path});
 }
 
-// The Follow_Up comes after the last of these stamps, so it vouches for them too, and ends the guest's looks.
+// The Follow_Up comes after the last of these stamps, so it vouches for them too, and ends the guest's polls.
 void Server::stream_sync(const Port& port, std::uint64_t checksum, HostTime left) {
   for (int stamps = 0; stamps < kMostInStream; ++stamps) {
     const Nanos correction = reference_.now() - left;

@@ -35,7 +35,7 @@ class Server {
   // It is not idle again until it has looked at each expected guest's lane.
   void begin_sweep();
 
-  // Looks and serves for a microsecond or so. `now` is the reference, freshly read.
+  // Polls and serves for a microsecond or so. `now` is the reference, freshly read.
   void work(HostTime now);
 
   [[nodiscard]] Ports& ports() { return ports_; }

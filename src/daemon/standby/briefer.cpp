@@ -7,7 +7,7 @@ namespace {
 
 using Kind = BriefingMessage::Kind;
 
-// Between two looks for news. A guest that has just joined needs longer than this to be SYNCED.
+// Between two polls for news. A guest that has just joined needs longer than this to be SYNCED.
 constexpr Nanos kBriefingPeriod = std::chrono::milliseconds{25};
 
 // After the socket has filled up, while the standby is emptying it.

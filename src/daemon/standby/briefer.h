@@ -22,7 +22,7 @@ class Briefer {
 
   // For the main thread, when the guests have changed.
   void follow(const RegionFolder& folder);
-  // For the main thread, after each look at the reference. It also mends the socket.
+  // For the main thread, after each poll of the reference. It also mends the socket.
   void tick();
 
  private:

@@ -46,8 +46,8 @@ class Standby {
       platform::notify_supervisor("READY=1");
   }
 
-  void look() {
-    if (session_) look_trouble_.attempt([this] { session_->look(); });
+  void poll() {
+    if (session_) poll_trouble_.attempt([this] { session_->poll(); });
   }
 
   // False if a responder has hung.
@@ -82,7 +82,7 @@ class Standby {
   bool ready_ = false;
   monitor::Trouble link_trouble_;
   monitor::Trouble session_trouble_;
-  monitor::Trouble look_trouble_;
+  monitor::Trouble poll_trouble_;
   std::optional<StandbySession> session_;
 };
 
@@ -104,17 +104,17 @@ void run_standby(Options options) {
 
   Standby standby(options, priority);
   const Nanos tick_period = std::min(kTickPeriod, platform::supervisor_period().value_or(kTickPeriod));
-  Nanos look_due{};
+  Nanos poll_due{};
   Nanos tick_due{};
   const auto time_left = [&] {
-    return std::max(std::min(look_due, tick_due) - read_clock(CLOCK_MONOTONIC), Nanos::zero());
+    return std::max(std::min(poll_due, tick_due) - read_clock(CLOCK_MONOTONIC), Nanos::zero());
   };
   while (!stop.wait(time_left(), standby.news())) {
     standby.follow_daemon();
     const Nanos now = read_clock(CLOCK_MONOTONIC);
-    if (now >= look_due) {
-      standby.look();
-      look_due = now + kMachinePollPeriod;
+    if (now >= poll_due) {
+      standby.poll();
+      poll_due = now + kMachinePollPeriod;
     }
     if (now < tick_due) continue;
     static_cast<void>(isolated.leave());  // A rewritten cpuset resets every thread's cores.

@@ -69,9 +69,9 @@ bool StandbySession::is_over() const {
          (named != 0 && named != platform::facts_of(notes_file_).st_ino);
 }
 
-void StandbySession::look() {
+void StandbySession::poll() {
   reference_.mend();
-  look_at_machine();
+  poll_machine();
   if (std::exchange(lost_pages_, platform::lost_pages()) != lost_pages_) {
     ring_->restore();
     for (const BriefedGuest& guest : guests_) guest.member.mapping->restore(*guest.file);
@@ -85,11 +85,11 @@ void StandbySession::look() {
 }
 
 // It does not leave this to the daemon, which may be about to die. Nothing is served after a trouble until a
-// daemon has looked too, so one that has begun since the last look covers what this one finds.
-void StandbySession::look_at_machine() {
+// daemon has looked too, so one that has begun since the last poll covers what this one finds.
+void StandbySession::poll_machine() {
   Reference::News& news = reference_.news();
   const std::uint32_t troubles = news.notes->duty.standing.load().troubles;
-  const platform::MachineNews found = machine_.look(false);
+  const platform::MachineNews found = machine_.poll(false);
   const bool covered = std::exchange(troubles_seen_, troubles) != troubles;
   if (const auto trouble = trouble_in(found); trouble != records::ReferenceState::kFine && !covered)
     news.tell_of(trouble);

@@ -26,13 +26,13 @@ class StandbySession {
   [[nodiscard]] bool is_over() const;
 
   // Does what the daemon's main thread must do for bounds to stay true, and decides nothing.
-  void look();
+  void poll();
   [[nodiscard]] Responders& responders() { return *responders_; }
 
  private:
   [[nodiscard]] PortTable port_table();
   void follow_removals();
-  void look_at_machine();
+  void poll_machine();
   void answer_inquiries() const;
 
   Options options_;
@@ -43,7 +43,7 @@ class StandbySession {
   platform::Descriptor notes_file_;
   platform::Descriptor lock_;
   platform::MachineWatch machine_;
-  std::uint32_t troubles_seen_ = 0;  // Before the last look at the machine.
+  std::uint32_t troubles_seen_ = 0;  // Before the last poll of the machine.
   records::ReferenceState logged_ = records::ReferenceState::kFine;
   std::uint64_t lost_pages_ = 0;
   std::shared_ptr<const platform::Mapping> ring_;

@@ -69,7 +69,7 @@ void SystemClockModel::inherit(const records::Translation& last, platform::Syste
 
 void SystemClockModel::note(platform::SystemClock::Setting setting) {
   // Such a reading was held up, and its offset of TAI may be wrong.
-  if (setting.most - setting.least > kLookPeriod) return;
+  if (setting.most - setting.least > kSamplePeriod) return;
   const auto agrees = [&](Nanos leap) {
     return std::max(setting.least + leap - setting_->most, setting_->least - setting.most - leap).count() <=
            std::lround(2 * kResolutionNs);
@@ -81,7 +81,8 @@ void SystemClockModel::note(platform::SystemClock::Setting setting) {
   setting_ = setting;
 }
 
-bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::uint64_t timescale) {
+bool SystemClockModel::add(const SystemClockSample& look, const KernelReport& kernel,
+                           std::uint64_t timescale) {
   const Nanos half = (look.after - look.before) / 2;
   const HostTime at = look.before + half;
   follow_reference(at, timescale);
@@ -166,7 +167,7 @@ bool SystemClockModel::break_off() {
 }
 
 // A correction of the TAI offset can look like the leap. It is told apart by coming before midnight.
-bool SystemClockModel::has_leapt(const Look& look) const {
+bool SystemClockModel::has_leapt(const SystemClockSample& look) const {
   if (!last_ || calendar_.leap == 0s || look.tai_offset != calendar_.tai_offset + calendar_.leap)
     return false;
   const Nanos steered = rounded_up(kKernelSteering * real(look.after - last_->at) + last_->error);
@@ -174,16 +175,17 @@ bool SystemClockModel::has_leapt(const Look& look) const {
   return std::min(look.utc + calendar_.leap, latest_unstepped) >= calendar_.instant();
 }
 
-std::uint64_t SystemClockModel::doubt_of_leap(const Look& look) {
+std::uint64_t SystemClockModel::doubt_of_leap(const SystemClockSample& look) {
   leap_in_doubt_ = leap_in_doubt_ && calendar_.leap != 0s && !has_leapt(look);
   return leap_in_doubt_ ? records::Segment::kLeapInDoubt : 0;
 }
 
-bool SystemClockModel::leap_is_due(const Look& look) const {
+bool SystemClockModel::leap_is_due(const SystemClockSample& look) const {
   return calendar_.leap != 0s && look.tai_offset == calendar_.tai_offset && look.utc >= calendar_.instant();
 }
 
-bool SystemClockModel::may_be_either_side_of_a_leap(const Look& look, const KernelReport& kernel) const {
+bool SystemClockModel::may_be_either_side_of_a_leap(const SystemClockSample& look,
+                                                    const KernelReport& kernel) const {
   // A day's last second may come twice, and only an earlier look tells which time this is.
   if (!last_ && kernel.may_leap != 0 && look.utc % 24h >= 24h - 1s) return true;
   // The kernel applies a leap at its next tick. Until then, a look cannot tell whether it will.
@@ -191,7 +193,7 @@ bool SystemClockModel::may_be_either_side_of_a_leap(const Look& look, const Kern
 }
 
 // False if the TAI offset has changed by anything but the announced leap, or that leap has not come.
-bool SystemClockModel::follow_calendar(const Look& look, const records::Calendar& announced) {
+bool SystemClockModel::follow_calendar(const SystemClockSample& look, const records::Calendar& announced) {
   if (has_leapt(look)) {
     // The leap stays in the calendar until no segment to come can hold a repeated second.
     if (last_->at.time_since_epoch() + last_->offset > calendar_.leap_at + 2s) {
@@ -272,7 +274,7 @@ bool SystemClockModel::extend_segment(const OffsetAt& point, double hidden_step)
 
   // Between two looks the clock strays from their chord by less than the gap times half the range of its
   // rate.
-  const double gap = real(std::max(point.at - segment.until, kLookPeriod));
+  const double gap = real(std::max(point.at - segment.until, kSamplePeriod));
   const double stray = limit_in_force() ? *limit_ppm_ * sync::kPpm * (1 + gap / real(kLimitSpan)) * gap / 2
                                         : kKernelSteering * gap;
   const Nanos error = rounded_up(std::max(2 * std::max(miss, last_->error) + stray, hidden_step));

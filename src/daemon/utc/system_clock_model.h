@@ -16,9 +16,9 @@
 namespace cotime::host {
 
 // The daemon looks at least this often when it runs.
-constexpr Nanos kLookPeriod = records::kLongestUnwatched / 2;
+constexpr Nanos kSamplePeriod = records::kLongestUnwatched / 2;
 
-struct Look {
+struct SystemClockSample {
   HostTime before{};
   HostTime after{};
   Nanos utc{};
@@ -55,7 +55,7 @@ class SystemClockModel {
 
   // False until there are two looks on this timescale, since one gives no rate; and for a look that tells
   // nothing.
-  [[nodiscard]] bool add(const Look& look, const KernelReport& kernel, std::uint64_t timescale);
+  [[nodiscard]] bool add(const SystemClockSample& look, const KernelReport& kernel, std::uint64_t timescale);
 
   // The reference is in doubt. Nothing is claimed past the last look, and the next look starts afresh. False
   // if that was so already.
@@ -78,11 +78,12 @@ class SystemClockModel {
   void add_after_last(const OffsetAt& point, bool tai_is_continuous);
   [[nodiscard]] bool check_steering(const OffsetAt& point);
   void begin_after_break(const OffsetAt& point);
-  [[nodiscard]] std::uint64_t doubt_of_leap(const Look& look);  // As a segment's flag.
-  [[nodiscard]] bool leap_is_due(const Look& look) const;
-  [[nodiscard]] bool may_be_either_side_of_a_leap(const Look& look, const KernelReport& kernel) const;
-  [[nodiscard]] bool has_leapt(const Look& look) const;
-  [[nodiscard]] bool follow_calendar(const Look& look, const records::Calendar& announced);
+  [[nodiscard]] std::uint64_t doubt_of_leap(const SystemClockSample& look);  // As a segment's flag.
+  [[nodiscard]] bool leap_is_due(const SystemClockSample& look) const;
+  [[nodiscard]] bool may_be_either_side_of_a_leap(const SystemClockSample& look,
+                                                  const KernelReport& kernel) const;
+  [[nodiscard]] bool has_leapt(const SystemClockSample& look) const;
+  [[nodiscard]] bool follow_calendar(const SystemClockSample& look, const records::Calendar& announced);
   [[nodiscard]] bool keeps_limit(const OffsetAt& point);
   [[nodiscard]] double hidden_step(const OffsetAt& point) const;
   void restart_proof(const OffsetAt& point);

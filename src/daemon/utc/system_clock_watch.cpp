@@ -31,7 +31,7 @@ WritersStart daemons_start(const Options& options, const Reference& reference) {
   } while (!last && start.version != notes.system_clock.version());
   if (last && last->terms == reference.news().terms &&
       monitor::report_of(notes.duty).standby_silent <= records::kLongestUnwatched &&
-      std::chrono::abs(reference.now() - last->looked) <= records::kLongestUnwatched)
+      std::chrono::abs(reference.now() - last->sampled) <= records::kLongestUnwatched)
     return {.state = *last, .version = start.version, .has_inherited = true, .goes_on = true};
 
   SystemClockState& state = start.state;
@@ -95,7 +95,7 @@ void SystemClockWatch::tend() {
   const auto discipline = writer_state_.clock.discipline();
   const Nanos since_boot = read_clock(CLOCK_BOOTTIME);
   if (since_boot - read_clock(CLOCK_MONOTONIC) >
-      std::exchange(most_slept_, since_boot - asked_ + kLookPeriod))
+      std::exchange(most_slept_, since_boot - asked_ + kSamplePeriod))
     time_daemon_.note_suspend();
   if (const auto answer = writer_state_.answers->read()) time_daemon_.hear(answer->source);
   writer_state_.kernel.write({time_daemon_.standing(discipline, read_clock(CLOCK_MONOTONIC) - last_asked),

@@ -19,7 +19,7 @@ class SystemClockWatch {
   SystemClockWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults,
                    std::shared_ptr<SourceAnswers> answers);
 
-  // For the responders, one of which should call it every kLookPeriod. It neither waits nor makes a system
+  // For the responders, one of which should call it every kSamplePeriod. It neither waits nor makes a system
   // call.
   void keep(HostTime now, const PortTable& port_table);
 
@@ -32,7 +32,7 @@ class SystemClockWatch {
   // For one other thread, now and then: passes on the kernel's report. The daemon's also logs the alarms.
   void tend();
 
-  // For any thread. Empty until the second look.
+  // For any thread. Empty until the second sample.
   [[nodiscard]] std::optional<records::Translation> translation() const { return published().translation; }
   [[nodiscard]] UtcDropouts utc_dropouts() const { return published().dropouts; }
 

@@ -73,9 +73,9 @@ bool TranslationWriter::catch_up() {
 }
 
 // The first try runs on cold caches, and any may be interrupted.
-std::optional<Look> TranslationWriter::look() const {
+std::optional<SystemClockSample> TranslationWriter::take_sample() const {
   constexpr int kTries = 4;
-  std::optional<Look> best;
+  std::optional<SystemClockSample> best;
   Nanos quickest = kUnbounded;
   HostTime before = reference_.now();
   for (int attempt = 0; attempt < kTries; ++attempt) {
@@ -94,9 +94,9 @@ std::optional<Look> TranslationWriter::look() const {
 }
 
 void TranslationWriter::keep(HostTime now, const PortTable& port_table) {
-  if (!catch_up() || std::chrono::abs(now - state_.looked) < kLookPeriod / 2) return;
-  state_.looked = now;
-  const auto seen = look();
+  if (!catch_up() || std::chrono::abs(now - state_.sampled) < kSamplePeriod / 2) return;
+  state_.sampled = now;
+  const auto seen = take_sample();
   SystemClockModel& model = state_.model;
   model.note(writer_state_.clock.setting());
   kernel_ = writer_state_.kernel.read().value_or(kernel_);
@@ -157,7 +157,7 @@ void TranslationWriter::publish(const PortTable& port_table) {
     transport::TranslationPage& page = member.region().translations;
     auto last = unfinished || answer_.number == 0 ? page.last_published() : std::nullopt;
     if (last && last->segment.timescale != segment.timescale) last.reset();
-    // A page that missed a look would have a gap in its history.
+    // A page that missed a sample would have a gap in its history.
     if (last && unfinished && last->segment.until < unfinished->segment.until &&
         !show(page, Snapshot::of(*unfinished), unfinished->segment))
       return;
@@ -171,7 +171,7 @@ void TranslationWriter::publish(const PortTable& port_table) {
   }
 }
 
-// False once another writer has committed a later look. That is checked before each word is stored, and a
+// False once another writer has committed a later sample. That is checked before each word is stored, and a
 // thread that is held up in between drops the word.
 bool TranslationWriter::show(transport::TranslationPage& page,
                              const transport::Snapshot<records::Translation>& snapshot,

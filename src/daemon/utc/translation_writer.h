@@ -1,4 +1,4 @@
-// Takes one look at the system clock after another, and writes each translation to the guests' pages.
+// Takes one sample of the system clock after another, and writes each translation to the guests' pages.
 //
 // There are several in the daemon and in its standby, and they share one model. Each works on its own copy,
 // so one whose thread is held up keeps no other waiting, and the translation goes on unbroken.
@@ -57,7 +57,7 @@ class TranslationWriter {
  private:
   [[nodiscard]] bool catch_up();
   void adopt(const SystemClockState& state);
-  [[nodiscard]] std::optional<Look> look() const;
+  [[nodiscard]] std::optional<SystemClockSample> take_sample() const;
   void complete_translation(const PortTable& port_table);
   void publish(const PortTable& port_table);
   [[nodiscard]] bool show(transport::TranslationPage& page,

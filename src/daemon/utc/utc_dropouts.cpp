@@ -12,12 +12,12 @@ using records::kLongestUnwatched;
 using records::Segment;
 using records::Translation;
 
-// For a reading with no error, up to the next look. An inherited one may have been written by a guest.
+// For a reading with no error, up to the next sample. An inherited one may have been written by a guest.
 bool translates_as_synced(const Translation& translation) {
   const Segment& segment = translation.segment;
   return translation.limit == records::SteeringLimit::kInForce && clock::in_range(ns(segment.from)) &&
          clock::in_range(Int128{2} * ns(segment.until)) && std::abs(segment.rate) < 1 &&
-         clock::line_error(segment, true, segment.until + kLookPeriod, 0) <= real(kSyncedLimit);
+         clock::line_error(segment, true, segment.until + kSamplePeriod, 0) <= real(kSyncedLimit);
 }
 
 Nanos utc_at(const Segment& segment, HostTime time) {
@@ -65,7 +65,7 @@ bool UtcDropoutCounter::add(const Translation& translation, bool has_guests) {
   };
   bool news = false;
   if (const auto cause = synced_ ? break_between(*synced_, translation) : std::nullopt; cause && synced_) {
-    // Readings since the last look lose their bound in hindsight, unless that has only grown.
+    // Readings since the last sample lose their bound in hindsight, unless that has only grown.
     const Segment& last = synced_->segment;
     const HostTime began = cause == UtcCause::kBound ? now : last.until;
     ++dropouts_.count;

@@ -31,7 +31,7 @@ class Exchange {
   // copied out; it matters for Sync only.
   std::optional<Discard> accept(const Packet& reply, RawTime seen);
 
-  // A later look at the Sync that was accepted. It counts only if the host says that it streams that Sync.
+  // A later poll of the Sync that was accepted. It counts only if the host says that it streams that Sync.
   void saw_sync_again(const ArrivalSample<RawTime>& sample) {
     if (sync_.streamed) sync_seen_.keep_quicker(sample);
   }

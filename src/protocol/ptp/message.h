@@ -51,7 +51,7 @@ struct Message {
   friend bool operator==(const Message&, const Message&) = default;
 };
 
-// One look at a timed message. Its sender's stamp, plus the correction, is earlier than `at`.
+// One poll of a timed message. Its sender's stamp, plus the correction, is earlier than `at`.
 template <class Time>
 struct ArrivalSample {
   Time at{};

@@ -7,18 +7,18 @@
 
 namespace cotime::ptp {
 
-// How long the host looks at a streamed request. A look takes the cache line from the sender, so between dies
+// How long the host looks at a streamed request. A poll takes the cache line from the sender, so between dies
 // this is time for two.
-constexpr Nanos kLookingSpan{500};
+constexpr Nanos kPollingSpan{500};
 
 // How long it keeps its Sync fresh. The guest must first take in the Sync itself, often with cold caches.
-constexpr Nanos kStreamingSpan = 2 * kLookingSpan;
+constexpr Nanos kStreamingSpan = 2 * kPollingSpan;
 
 // `entered` is when the host first saw the request whole; t4 is when it served it.
 [[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale, HostTime entered,
                                      HostTime t4);
 
-// For a streamed request, from a look that found it refreshed.
+// For a streamed request, from a poll that found it refreshed.
 [[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale,
                                      const ArrivalSample<HostTime>& sample);
 

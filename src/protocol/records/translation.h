@@ -10,8 +10,8 @@
 
 namespace cotime::records {
 
-// Nothing is claimed for longer than this after a look at the system clock. So a step reaches readers within
-// this time, even if the daemon does not run.
+// Nothing is claimed for longer than this after a sample of the system clock. So a step reaches readers
+// within this time, even if the daemon does not run.
 constexpr Nanos kLongestUnwatched = std::chrono::milliseconds{20};
 
 // What lies between UTC and TAI. It stays as it is while its leap second passes.
@@ -107,7 +107,7 @@ enum class SteeringLimit : std::uint64_t {
   kSuspended,  // It was broken, and has not been kept for long enough since.
 };
 
-// Written after each look at the system clock.
+// Written after each sample of the system clock.
 struct Translation {
   Segment segment;
   SteeringLimit limit = SteeringLimit::kNone;

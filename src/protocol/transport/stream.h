@@ -1,7 +1,7 @@
 // The correction field of a timed message, which its sender keeps fresh after the message has gone.
 //
 // A message pays for two crossings: the sender takes the cache line from the receiver, who then fetches it
-// back. A sender that keeps writing owns the line already, so a look finds a stamp that is one crossing old.
+// back. A sender that keeps writing owns the line already, so a poll finds a stamp that is one crossing old.
 #pragma once
 
 #include <atomic>
@@ -12,7 +12,7 @@
 
 namespace cotime::transport {
 
-// One word, so that no look finds it torn, and no access is locked. It is scrambled with the checksum of its
+// One word, so that no poll finds it torn, and no access is locked. It is scrambled with the checksum of its
 // message: a word of another message, or a damaged one, comes out far too long, but for one in 2^48.
 // A sender writes zero before its message, so a receiver hardly ever meets such a word.
 class Stream {

@@ -11,7 +11,7 @@ namespace cotime::transport {
 namespace {
 
 // Less than the guest's kernel takes to eject one device, and then to find and place another.
-constexpr Nanos kBetweenLooks = std::chrono::milliseconds{1};
+constexpr Nanos kBetweenPolls = std::chrono::milliseconds{1};
 
 void look_for_unplugged(int /*signal*/) {
   const int interrupted_errno = errno;
@@ -22,8 +22,8 @@ void look_for_unplugged(int /*signal*/) {
 thread_local bool is_guarded = false;
 
 ThreadTimer& guards_timer() {
-  thread_local ThreadTimer looks(SIGRTMAX - 2, look_for_unplugged);
-  return looks;
+  thread_local ThreadTimer polls(SIGRTMAX - 2, look_for_unplugged);
+  return polls;
 }
 
 }  // namespace
@@ -31,7 +31,7 @@ ThreadTimer& guards_timer() {
 UnplugGuard::UnplugGuard() : runs_the_timer_(platform::has_pluggable() && !is_guarded) {
   if (!runs_the_timer_) return;
   is_guarded = true;
-  if (const int failure = guards_timer().start(kBetweenLooks, kBetweenLooks))
+  if (const int failure = guards_timer().start(kBetweenPolls, kBetweenPolls))
     note_shortfall(Shortfall::kTimer, failure);
   platform::drop_unplugged();
 }

@@ -5,7 +5,7 @@
 namespace cotime::rounds {
 namespace {
 
-// The CPU time of a wake-up on a busy core, with a look at the lanes.
+// The CPU time of a wake-up on a busy core, with a poll of the lanes.
 constexpr double kPollCostNs = 25'000;
 
 // No guest on an idle host comes later.

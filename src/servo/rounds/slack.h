@@ -43,7 +43,7 @@ class Slack {
 class RoundFitter {
  public:
   // The cycles keep their rhythm, so a look in every few rounds is enough.
-  void look_at(const clock::CycleTable& table, RawTime now) { slack_ = {table, now}; }
+  void read_cycles(const clock::CycleTable& table, RawTime now) { slack_ = {table, now}; }
 
   // Call it as each round ends, with the sleep that was chosen for it and the period of the rounds.
   //

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 // The promise's own figure, not the product's constant.
 constexpr Nanos kTimeForNews = 20ms;
 
-// A rate takes a few looks to measure.
+// A rate takes a few samples to measure.
 constexpr Nanos kSettling = 100ms;
 
 }  // namespace

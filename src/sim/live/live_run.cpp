@@ -45,19 +45,19 @@ void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& t
   Progress progress(setting.scenario);
   setting.placement.keep_time(Placement::Duty::kWatching);
   begin_second_zero(setting.board, cast);
-  for (Nanos next_look = Recorder::kPeriod;;) {
+  for (Nanos next_poll = Recorder::kPeriod;;) {
     throw_if_interrupted();
     const Nanos next_throttle = throttles.act();
     const Nanos now = setting.board.now();
     const Nanos cue = conductor.next_cue();
-    if (now >= next_look) {
-      recorder.look();
+    if (now >= next_poll) {
+      recorder.poll();
       const auto synced =
           std::ranges::count_if(cast.guests, [](const auto& guest) { return guest.machine.synced(); });
       progress.show(now, static_cast<std::size_t>(synced));
-      next_look = setting.board.now() + Recorder::kPeriod;
+      next_poll = setting.board.now() + Recorder::kPeriod;
     } else if (now < cue) {
-      std::this_thread::sleep_for(std::min({cue, next_look, next_throttle}) - now);
+      std::this_thread::sleep_for(std::min({cue, next_poll, next_throttle}) - now);
     } else if (cue < setting.scenario.length) {
       setting.placement.keep_time(Placement::Duty::kActing);
       conductor.act();
@@ -68,7 +68,7 @@ void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& t
   }
   setting.placement.keep_time(Placement::Duty::kNone);
   throttles.finish();
-  recorder.look();
+  recorder.poll();
   progress.finish();
 }
 

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 // Spins until it has run for `work`, or until `give_up`.
 void spin(const Board& board, Nanos work, Nanos give_up) {
-  constexpr Nanos kPreempted = 20us;  // Between two looks at the clock.
+  constexpr Nanos kPreempted = 20us;  // Between two polls of the clock.
   for (Nanos last = board.now(); work > 0ns && last < give_up;) {
     const Nanos now = board.now();
     if (const Nanos step = now - std::exchange(last, now); step < kPreempted) work -= step;

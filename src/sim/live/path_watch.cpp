@@ -4,7 +4,7 @@
 
 namespace cotime::sim {
 
-void PathWatch::look(Nanos now, std::vector<PathSample>& samples) {
+void PathWatch::poll(Nanos now, std::vector<PathSample>& samples) {
   const auto* const region = region_.current<transport::GuestRegion>();
   const auto report = region == nullptr ? std::nullopt : region->report.read();
   if (!report) return;

@@ -14,8 +14,8 @@ class PathWatch {
  public:
   explicit PathWatch(const std::filesystem::path& region) : region_(region) {}
 
-  // Adds a sample for each path that was used since the last look. Its residences are means over that time.
-  void look(Nanos now, std::vector<PathSample>& samples);
+  // Adds a sample for each path that was used since the last poll. Its residences are means over that time.
+  void poll(Nanos now, std::vector<PathSample>& samples);
 
  private:
   FollowedRegion region_;

@@ -32,7 +32,7 @@ Recorder::Recorder(const Setting& setting, Cast& cast, Evidence& evidence)
   evidence.hits.resize(setting.scenario.events.size());
 }
 
-void Recorder::look() {
+void Recorder::poll() {
   if (evidence_.host) evidence_.host->start = setting_.board.start;  // Not known until second 0.
   const Nanos now = setting_.board.now();
   const bool samples_paths = now >= next_path_sample_;
@@ -47,7 +47,7 @@ void Recorder::look() {
   for (std::size_t number = 0; number < cast_.guests.size(); ++number) {
     CastGuest& guest = cast_.guests[number];
     guest.machine.look_for_failures(now, evidence_.failures);
-    if (samples_paths) guest.paths.look(now, evidence_.guests[number].paths);
+    if (samples_paths) guest.paths.poll(now, evidence_.guests[number].paths);
     if (saves_) inquire(number, now);
     collect(number);
   }

@@ -15,7 +15,7 @@ class Recorder {
 
   Recorder(const Setting& setting, Cast& cast, Evidence& evidence);
 
-  void look();
+  void poll();
 
   // Only empties the tapes, which fill for as long as the agents run.
   void drain();

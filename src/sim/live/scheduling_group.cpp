@@ -16,7 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Nanos kLookGap = 500us;
+constexpr Nanos kPollGap = 500us;
 
 // To an understudy, its cue. To the leader, the call for another; these queue, and carry the role.
 int cue() { return SIGRTMIN; }
@@ -68,7 +68,7 @@ SchedulingGroup::SchedulingGroup(const std::vector<int>& cores, Understudies& un
 void SchedulingGroup::await(std::size_t role) const {
   while (understudies_.at(role) == 0) {
     throw_if_interrupted();
-    std::this_thread::sleep_for(kLookGap);
+    std::this_thread::sleep_for(kPollGap);
   }
   if (understudies_.at(role) < 0) throw std::runtime_error("cannot start a process");
 }

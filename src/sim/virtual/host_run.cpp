@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kThinking = 2us;  // From the last exchange to steering.
-constexpr Nanos kLookGap = 100ms;
+constexpr Nanos kPollGap = 100ms;
 constexpr Nanos kHostInfoPeriod = 250ms;
 
 // One guest. Its agent is the shipped state machine, whose actions are performed here.
@@ -126,8 +126,8 @@ class GuestRun {
 
   // What happens off the timing thread: the report is sampled, and the calibration saved.
   void look_on() {
-    if (machine_.now() < next_look_) return;
-    next_look_ = machine_.now() + kLookGap;
+    if (machine_.now() < next_poll_) return;
+    next_poll_ = machine_.now() + kPollGap;
     const records::SyncReport diagnostics = agent_->synchronizer().diagnostics();
     if (machine_.page().current().ceiling == clock::Status::kSynced && diagnostics.evidence_span > 2s)
       stored_ = diagnostics.to_store();
@@ -159,7 +159,7 @@ class GuestRun {
   std::optional<Calibration> stored_;
   sync::Evidence kept_;  // As in the page.
   sync::Memory memory_;
-  Nanos next_look_{};
+  Nanos next_poll_{};
 };
 
 // Disks and second daemons do not exist here, so their events never land.

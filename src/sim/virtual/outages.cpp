@@ -17,8 +17,8 @@ constexpr Nanos kStartUp = 5ms;
 // The standby serves this long after a tick that the daemon has missed.
 constexpr Nanos kTakeOver = 2ms;
 // How long an agent takes to find new regions. It looks more often once it has noticed the silence.
-constexpr Nanos kSlowLook = 100ms;
-constexpr Nanos kQuickLook = 10ms;
+constexpr Nanos kSlowPoll = 100ms;
+constexpr Nanos kQuickPoll = 10ms;
 constexpr Nanos kSilenceNoticed = 150ms;
 
 // The stalls that other guests' exchanges draw. A guest's own are drawn as it runs.
@@ -60,9 +60,9 @@ std::vector<Span> deaths(const Scenario& scenario) {
     const auto* kill = event.as<Kill>();
     if (event.as<PowerLoss>() == nullptr && (kill == nullptr || kill->process != Process::kHost)) continue;
     for (const Span& span : event.occurrences()) {
-      const Nanos look = std::clamp(kSilenceNoticed - span.length(), kQuickLook, kSlowLook);
+      const Nanos poll = std::clamp(kSilenceNoticed - span.length(), kQuickPoll, kSlowPoll);
       spans.push_back(
-          {span.at, span.until + kStartUp + (kill != nullptr && kill->recreate_regions ? look : 0ns)});
+          {span.at, span.until + kStartUp + (kill != nullptr && kill->recreate_regions ? poll : 0ns)});
     }
   }
   return spans;

@@ -23,7 +23,7 @@ Translations::Translations(const Scenario& scenario, std::uint64_t timescale, Ou
       clock_(scenario),
       random_(scenario.seed,
               {kMachineStream, scenario.guests.size()}),  // The same for each guest of the host.
-      next_look_(rounds::kTick),
+      next_sample_(rounds::kTick),
       probe_(scenario,
              {kVirtualStart, [this] { return now_; },
               [this](clock::Scale scale, const cotime_reading& reading, cotime_reading& result) {
@@ -32,14 +32,14 @@ Translations::Translations(const Scenario& scenario, std::uint64_t timescale, Ou
              log) {}
 
 void Translations::judge(Nanos now, const clock::Reading& reading, std::uint64_t epoch) {
-  for (now_ = now; next_look_ < now; next_look_ += rounds::kTick) look(next_look_);
+  for (now_ = now; next_sample_ < now; next_sample_ += rounds::kTick) take_sample(next_sample_);
   probe_.translate(
       kVirtualStart + now,
       {ns(reading.time), reading.error.count(), static_cast<std::int32_t>(reading.status), 0, epoch},
       kVirtualStart + now);
 }
 
-void Translations::look(Nanos at) {
+void Translations::take_sample(Nanos at) {
   if (outages_.silence(at) != nullptr) return model_.reset();
   if (outages_.stop(at) != nullptr) return;
   if (!model_) model_.emplace(limit_ppm_);
@@ -47,8 +47,9 @@ void Translations::look(Nanos at) {
   const Nanos half = draw(kHalfBracketNs);
   const Nanos read = at + draw(kOffMiddleNs);
   const Nanos reported = at / kReportPeriod * kReportPeriod;
-  const host::Look seen{kVirtualStart + at - half, kVirtualStart + at + half, clock_.utc(read),
-                        std::chrono::round<std::chrono::seconds>(clock_.tai(read) - clock_.utc(read))};
+  const host::SystemClockSample seen{
+      kVirtualStart + at - half, kVirtualStart + at + half, clock_.utc(read),
+      std::chrono::round<std::chrono::seconds>(clock_.tai(read) - clock_.utc(read))};
   if (!model_->add(seen, {.calendar = clock_.calendar(reported)}, timescale_)) return;
   const records::Translation& translation = model_->translation();
   page_.publish(transport::Snapshot<records::Translation>::of(translation), translation.segment);

@@ -23,7 +23,7 @@ class Translations {
   void judge(Nanos now, const clock::Reading& reading, std::uint64_t epoch);
 
  private:
-  void look(Nanos at);
+  void take_sample(Nanos at);
 
   transport::TranslationPage page_{};
   std::optional<double> limit_ppm_;
@@ -33,7 +33,7 @@ class Translations {
   Random random_;
   std::optional<host::SystemClockModel> model_;  // Empty while the daemon is dead.
   Nanos now_{};
-  Nanos next_look_{};
+  Nanos next_sample_{};
   TranslationProbe probe_;
 };
 

@@ -17,10 +17,10 @@ constexpr double kColdJitterNs = 400;
 // A hurried sender often owns the line already, in each direction by itself.
 constexpr Nanos kLeastOwnedCrossing = 100ns;
 constexpr double kOwnedShare = 0.6;
-// A sender that streams always owns it, and writes a stamp this often. The receiver has time for a few looks.
+// A sender that streams always owns it, and writes a stamp this often. The receiver has time for a few polls.
 constexpr Nanos kRefresh = 30ns;
-constexpr int kLooks = 2;
-constexpr Nanos kBetweenLooks = ptp::kLookingSpan / kLooks;
+constexpr int kPolls = 2;
+constexpr Nanos kBetweenPolls = ptp::kPollingSpan / kPolls;
 constexpr Nanos kWork = 60ns;  // To handle one message.
 // While it serves a backlog, the daemon looks at the ring only this often.
 constexpr double kLookAheadNs = 250;
@@ -91,8 +91,8 @@ Nanos Wire::crossing() {
   return least + whole(random_.exponential(cold_ ? kColdJitterNs : kCrossingJitterNs));
 }
 
-// How old the newest stamp of a stream is when a look returns. A sender that is delayed writes fewer.
-Nanos Wire::age_at_look(Nanos senders_delay) {
+// How old the newest stamp of a stream is when a poll returns. A sender that is delayed writes fewer.
+Nanos Wire::age_at_poll(Nanos senders_delay) {
   return kLeastOwnedCrossing + senders_delay + whole(random_.fraction() * real(kRefresh + senders_delay));
 }
 
@@ -132,11 +132,11 @@ void Wire::answer(const Packet& request, Nanos entered, Nanos served, const Free
   const auto send = [&](Nanos from, const ptp::Message& message) {
     through_queue(from, Direction::kToGuest, [&](Nanos left) { post(left, message, request.nonce); });
   };
-  const ptp::ArrivalSample<HostTime> look = look_at_request(entered, served, freeze);
+  const ptp::ArrivalSample<HostTime> sample = poll_request(entered, served, freeze);
   const HostTime stamp = kVirtualStart + served;
   const Nanos queued = served + freeze.at(kAfterServeStamp);
-  send(queued, look.correction > 0ns
-                   ? ptp::delay_resp_for(*delay_req, kVirtualTimescale, look)
+  send(queued, sample.correction > 0ns
+                   ? ptp::delay_resp_for(*delay_req, kVirtualTimescale, sample)
                    : ptp::delay_resp_for(*delay_req, kVirtualTimescale, kVirtualStart + entered, stamp));
   through_queue(queued, Direction::kToGuest, [&](Nanos left) {
     const ptp::Message sync =
@@ -149,18 +149,18 @@ void Wire::answer(const Packet& request, Nanos entered, Nanos served, const Free
   });
 }
 
-// The guest runs on to each stamp that a look finds. If it is held up, the look finds an older one, which is
-// no better than those before. `time` is the daemon's, and moves past its looks.
-ptp::ArrivalSample<HostTime> Wire::look_at_request(Nanos entered, Nanos& time, const Freeze& freeze) {
+// The guest runs on to each stamp that a poll finds. If it is held up, the poll finds an older one, which is
+// no better than those before. `time` is the daemon's, and moves past its polls.
+ptp::ArrivalSample<HostTime> Wire::poll_request(Nanos entered, Nanos& time, const Freeze& freeze) {
   ptp::ArrivalSample<HostTime> quickest{kVirtualStart + entered};
-  for (int look = 1; streamed_ && look <= kLooks; ++look) {
-    const Nanos looked = time + kBetweenLooks;
-    time = looked + freeze.at(kBeforeArrivalStamp, look);
-    const Nanos stamped = looked - age_at_look(hidden_to_host_);
+  for (int poll = 1; streamed_ && poll <= kPolls; ++poll) {
+    const Nanos polled = time + kBetweenPolls;
+    time = polled + freeze.at(kBeforeArrivalStamp, poll);
+    const Nanos stamped = polled - age_at_poll(hidden_to_host_);
     if (stamped > stream_ends_) continue;
     machine_.run_until(stamped);
     const Nanos correction = machine_.counter() - t3_;
-    machine_.run_for(agent_freeze_.at(kAfterSendStamp, look));
+    machine_.run_for(agent_freeze_.at(kAfterSendStamp, poll));
     if (machine_.now() == stamped) quickest.keep_quicker({kVirtualStart + time, correction});
   }
   return quickest;
@@ -191,7 +191,7 @@ Nanos Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline
       machine_.run_for(agent_freeze_.at(kAfterReceiveStamp));
     }
     const std::optional<ptp::Discard> refusal = exchange.accept(reply->packet, seen);
-    if (!refusal && reply->is_sync && streamed_) look_at_sync(exchange, reply->refreshed, hidden);
+    if (!refusal && reply->is_sync && streamed_) poll_sync(exchange, reply->refreshed, hidden);
     if (refusal == ptp::Discard::kStale)
       late_residence += ptp::decode(reply->packet.bytes).value_or(ptp::Message{}).correction.floor();
     *reply = replies.back();
@@ -200,12 +200,12 @@ Nanos Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline
   return late_residence;
 }
 
-void Wire::look_at_sync(ptp::Exchange& exchange, const Span& refreshed, Nanos hidden) {
-  for (int look = 1; look <= kLooks; ++look) {
-    if (machine_.now() < refreshed.until) machine_.run_for(kBetweenLooks + hidden);
+void Wire::poll_sync(ptp::Exchange& exchange, const Span& refreshed, Nanos hidden) {
+  for (int poll = 1; poll <= kPolls; ++poll) {
+    if (machine_.now() < refreshed.until) machine_.run_for(kBetweenPolls + hidden);
     const Nanos stamped =
-        std::clamp(machine_.now() - hidden - age_at_look(0ns), refreshed.at, refreshed.until);
-    machine_.run_for(agent_freeze_.at(kBeforeReceiveStamp, look));
+        std::clamp(machine_.now() - hidden - age_at_poll(0ns), refreshed.at, refreshed.until);
+    machine_.run_for(agent_freeze_.at(kBeforeReceiveStamp, poll));
     exchange.saw_sync_again({machine_.counter(), stamped - refreshed.at});
   }
 }

@@ -57,15 +57,15 @@ class Wire {
   };
 
   [[nodiscard]] Nanos crossing();
-  [[nodiscard]] Nanos age_at_look(Nanos senders_delay);
+  [[nodiscard]] Nanos age_at_poll(Nanos senders_delay);
   template <class Deliver>
   void through_queue(Nanos entered, Direction direction, Deliver deliver);
   void carry(const Packet& request, Nanos now);
   void answer(const Packet& request, Nanos entered, Nanos served, const Freeze& freeze);
-  ptp::ArrivalSample<HostTime> look_at_request(Nanos entered, Nanos& time, const Freeze& freeze);
+  ptp::ArrivalSample<HostTime> poll_request(Nanos entered, Nanos& time, const Freeze& freeze);
   Reply& post(Nanos left, const ptp::Message& message, std::uint64_t nonce);
   Nanos collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline);
-  void look_at_sync(ptp::Exchange& exchange, const Span& refreshed, Nanos hidden);
+  void poll_sync(ptp::Exchange& exchange, const Span& refreshed, Nanos hidden);
 
   Machine& machine_;
   Daemon& daemon_;

@@ -51,7 +51,7 @@ void pass_on(const siginfo_t& sent, pid_t child) {
 
 }  // namespace
 
-int supervise(std::vector<std::string> command, Nanos interval, const std::function<void()>& look) {
+int supervise(std::vector<std::string> command, Nanos interval, const std::function<void()>& poll) {
   sigset_t awaited;
   ::sigfillset(&awaited);
   sigset_t while_looking = awaited;
@@ -68,7 +68,7 @@ int supervise(std::vector<std::string> command, Nanos interval, const std::funct
   int asked_to_stop = 0;
   Nanos stop_expected_by{};
   int stopped = 0;  // By this signal.
-  for (Nanos look_at = read_clock(CLOCK_MONOTONIC) + interval;;) {
+  for (Nanos next_poll = read_clock(CLOCK_MONOTONIC) + interval;;) {
     if (int status = 0; ::waitpid(child, &status, WNOHANG | WUNTRACED | WCONTINUED) != 0) {
       if (!WIFSTOPPED(status) && !WIFCONTINUED(status)) return status;
       stopped = WIFSTOPPED(status) ? WSTOPSIG(status) : 0;
@@ -77,7 +77,7 @@ int supervise(std::vector<std::string> command, Nanos interval, const std::funct
     if (stopped == SIGSTOP && read_clock(CLOCK_MONOTONIC) > stop_expected_by) asked_to_stop = 0;
     if (stopped != 0 && asked_to_stop != 0) stop_by(std::exchange(asked_to_stop, 0));
     siginfo_t sent{};
-    const timespec left = to_timespec(std::max(look_at - read_clock(CLOCK_MONOTONIC), Nanos{}));
+    const timespec left = to_timespec(std::max(next_poll - read_clock(CLOCK_MONOTONIC), Nanos{}));
     const int signal = ::sigtimedwait(&awaited, &sent, &left);
     if (signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU) {
       asked_to_stop = signal;
@@ -89,9 +89,9 @@ int supervise(std::vector<std::string> command, Nanos interval, const std::funct
       pass_on(sent, child);
     } else {
       ::sigprocmask(SIG_SETMASK, &while_looking, nullptr);
-      look();
+      poll();
       ::sigprocmask(SIG_SETMASK, &awaited, nullptr);
-      look_at = read_clock(CLOCK_MONOTONIC) + interval;
+      next_poll = read_clock(CLOCK_MONOTONIC) + interval;
     }
   }
 }

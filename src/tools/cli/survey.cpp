@@ -66,7 +66,7 @@ json describe_standby(const monitor::Standby& standby) {
 // The regions show that `served` of them are served, but not by which of the two.
 void add_servers(json& host, const fs::path& folder, std::optional<pid_t> pid,
                  const std::vector<monitor::NamedRegion>& regions, std::size_t served) {
-  const monitor::Standby standby = monitor::look_at_standby(folder, pid, served);
+  const monitor::Standby standby = monitor::probe_standby(folder, pid, served);
   const bool serves_one = pid && served > 0 && !standby.in_charge;
   const std::string activity = pid && !serves_one ? platform::activity_of(*pid, "cotime-host") : "";
   // With nobody to serve, a daemon that runs is all that can be asked.

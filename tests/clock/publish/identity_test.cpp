@@ -390,7 +390,7 @@ TEST_F(LateDisk, ItsAnswerCountsUntilTheClockIsSet) {
   rig.mend();
   ASSERT_EQ(open_result(rig.page), -ENOENT);
   answer();
-  for (int look = 0; look < 6000 && !fs::exists(rig.page); ++look, ::usleep(10'000)) rig.mend();
+  for (int poll = 0; poll < 6000 && !fs::exists(rig.page); ++poll, ::usleep(10'000)) rig.mend();
   EXPECT_EQ(now(rig.open()).status, COTIME_UNSYNCED);
   EXPECT_EQ(first_epoch(), Rig::kTimescale);
 }
@@ -413,9 +413,9 @@ TEST_F(Identity, AStrangersFilesInAnOpenFolderAreNotBelieved) {
   const fs::path notice = rig.folder.write("clock.suspending", "");
   plant(notice);
   platform::MachineWatch watch(notice, platform::MachineWatch::Cpus::kIgnored);
-  EXPECT_FALSE(watch.look(true).suspending);
+  EXPECT_FALSE(watch.poll(true).suspending);
   platform::announce_suspend(notice);
-  EXPECT_TRUE(watch.look(true).suspending);
+  EXPECT_TRUE(watch.poll(true).suspending);
 
   rig.writer.reset();
   const fs::path ceiling = beside(rig.page, kCeilingSuffix);

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Nanos kLookPeriod = 50ms;  // Of a main thread.
+constexpr Nanos kSamplePeriod = 50ms;  // Of a main thread.
 constexpr Nanos kStampPeriod = 2ms;
 constexpr std::size_t kPage = 4096;
 constexpr std::size_t kNotesSize = (sizeof(host::DaemonNotes) + kPage - 1) / kPage * kPage;
@@ -150,18 +150,18 @@ void Host::start_daemon(const Settings& settings) {
   settings_ = settings;
   Process& daemon = *(daemon_ = &begin(Role::kDaemon));
   daemon.tasks.emplace_back([this, &daemon, raised] {
-    look(daemon);
+    poll(daemon);
     if (raised) warn_guests();
     start_responders(daemon);
-    for (;; ++daemon.reference.news().looks) {
-      Thread::sleep(kLookPeriod);
+    for (;; ++daemon.reference.news().polls) {
+      Thread::sleep(kSamplePeriod);
       daemon.group->system_clock.tend();
-      look(daemon);
+      poll(daemon);
     }
   });
 }
 
-void Host::look(Process& daemon) {
+void Host::poll(Process& daemon) {
   const host::Reference& reference = daemon.reference;
   reference.news().notes->duty.terms = reference.news().terms.load();
   for (const host::Member& member : port_table_->members) {
@@ -175,7 +175,7 @@ void Host::start_standby() {
   if (standby_ != nullptr) kill(Role::kStandby);
   Process& standby = *(standby_ = &begin(Role::kStandby));
   standby.tasks.emplace_back([this, &standby] {
-    for (start_responders(standby);; standby.group->system_clock.tend()) Thread::sleep(kLookPeriod);
+    for (start_responders(standby);; standby.group->system_clock.tend()) Thread::sleep(kSamplePeriod);
   });
 }
 

@@ -80,7 +80,7 @@ class Host {
   [[nodiscard]] std::pair<const Process*, Task*> next_to_wake();
   [[nodiscard]] bool run_until(Nanos end, const Process* stepped);
   void glance();
-  void look(Process& daemon);
+  void poll(Process& daemon);
   void start_responders(Process& process);
 
   ScratchFolder folder_;

@@ -93,8 +93,8 @@ void Witness::check_stamps() {
   clock::Translator translator(region_.translations, clock::Scale::kTai);
   const auto& harmed = clocks_.harmed_at();
   if (const auto& latest = translator.latest(); latest && harmed) {
-    const Nanos looked = latest->segment.until.time_since_epoch();  // On `tai`, no step moves the line.
-    step_was_shown_ |= looked > *harmed + 1us && looked <= clocks_.now();
+    const Nanos sampled = latest->segment.until.time_since_epoch();  // On `tai`, no step moves the line.
+    step_was_shown_ |= sampled > *harmed + 1us && sampled <= clocks_.now();
   }
   for (const Stamp& stamp : std::views::reverse(stamps_)) {
     if (clocks_.now() - stamp.at > kHindsight) break;

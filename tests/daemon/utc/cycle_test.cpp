@@ -32,10 +32,10 @@ class Axis {
   }
 
   void run_without_daemon(Nanos span) {
-    next_look_ = Nanos::max();
+    next_sample_ = Nanos::max();
     run(span);
     host.restart_daemon();
-    next_look_ = host.now;
+    next_sample_ = host.now;
   }
 
   // A wait would sleep on a counter that stands still. So each begins a little after its return is due.
@@ -68,16 +68,16 @@ class Axis {
  protected:
   // No daemon looks meanwhile, and nobody waits.
   void skip(Nanos span) {
-    next_look_ = host.now + span;
+    next_sample_ = host.now + span;
     pass(span);
     host.restart_daemon();
   }
 
   void pass(Nanos span) {
     const Nanos end = host.now + span;
-    for (; next_look_ <= end; next_look_ += Rig::kTick) {
-      host.now = next_look_;
-      host.look();
+    for (; next_sample_ <= end; next_sample_ += Rig::kTick) {
+      host.now = next_sample_;
+      host.take_sample();
     }
     host.now = end;
     if (span > clock::kLead && cotime_now(clock.get()).error_ns > 110) guest.resync();
@@ -104,7 +104,7 @@ class Axis {
   }
 
   int timescale_;
-  Nanos next_look_ = 3ms;
+  Nanos next_sample_ = 3ms;
   bool paced_ = true;
   std::uint32_t disruptions_ = 0;
   std::int64_t used_up_ = 0;

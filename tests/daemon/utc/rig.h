@@ -31,13 +31,13 @@ class Rig {
   void restart_daemon() { model_.emplace(scenario_.steering_limit_ppm); }
 
   // The system clock is read near the middle of a bracket of 50 to 90 ns, and the kernel's report is old.
-  void look() {
+  void take_sample() {
     const Nanos half{std::uniform_int_distribution(25, 45)(random_)};
     const Nanos read = now + Nanos{std::uniform_int_distribution(-10, 10)(random_)};
-    const host::Look seen{HostTime{kUptime + now - set_back - half},
-                          HostTime{kUptime + now - set_back + half}, truth.utc(read),
-                          std::chrono::round<std::chrono::seconds>(truth.tai(read) - truth.utc(read)),
-                          set_back != Nanos::zero()};
+    const host::SystemClockSample seen{
+        HostTime{kUptime + now - set_back - half}, HostTime{kUptime + now - set_back + half}, truth.utc(read),
+        std::chrono::round<std::chrono::seconds>(truth.tai(read) - truth.utc(read)),
+        set_back != Nanos::zero()};
     model_->note(truth.setting(read));
     if (model_->add(seen, {{1, 50us, 1us}, truth.calendar(now / 250ms * 250ms)}, timescale)) publish();
   }
@@ -47,7 +47,7 @@ class Rig {
     if (model_->break_off()) publish();
   }
 
-  // Calls `between` at a random moment between each two looks.
+  // Calls `between` at a random moment between each two samples.
   template <class Action>
   void run_until(Nanos end, const Action& between) {
     while (now + kTick <= end) {
@@ -55,7 +55,7 @@ class Rig {
       now += Nanos{std::uniform_int_distribution<std::int64_t>(100, kTick.count() - 100)(random_)};
       between();
       now = next;
-      look();
+      take_sample();
     }
   }
   void run_until(Nanos end) {

@@ -193,14 +193,14 @@ TEST_F(TimeDaemonsWord, OfZeroNeverBecomesAnErrorWhateverCameBeforeAndHoweverLat
   std::mt19937 random(1);
   bool zero = false;
   write(250, 3);
-  for (int look = 0; look < 100'000; ++look) {
+  for (int take_sample = 0; take_sample < 100'000; ++take_sample) {
     if (random() % 4 == 0) {
       zero = random() % 2 == 0;
       write(zero ? 0 : static_cast<long>(random() % 100) * 250 + 250, 3);
     }
     kernel.state = random() % 10 == 0 ? -1 : TIME_OK;
     const records::Standing standing = after(std::chrono::seconds{random() % 20});
-    ASSERT_TRUE(!zero || states_no_error(standing)) << look;
+    ASSERT_TRUE(!zero || states_no_error(standing)) << take_sample;
   }
 }
 

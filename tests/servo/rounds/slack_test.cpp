@@ -38,7 +38,7 @@ struct Rounds {
 // When each of 128 rounds on CPU 0 begins. Those of the seconds before have shown how long a round takes.
 std::vector<RawTime> starts_by(const clock::CycleTable& table, const Rounds& rounds = {}) {
   RoundFitter fitter;
-  fitter.look_at(table, kSlackOrigin);
+  fitter.read_cycles(table, kSlackOrigin);
   std::vector<RawTime> starts{kSlackOrigin};
   for (int round = 1; round < 4 * 128; ++round) {
     const RawTime now = starts.back() + rounds.length;
