@@ -75,9 +75,9 @@ KeptLogs tidy_logs(const fs::path& logs, const std::set<std::string>& present, c
   regions::create_folder(logs);
   KeptLogs kept;
   const auto has_changed = [&](const std::string& guest, std::initializer_list<fs::path> files) {
-    std::uint64_t& imprint = kept.imprints[guest];
-    for (const fs::path& file : files) imprint += platform::imprint_of(platform::facts_of(file));
-    return !before.imprints.contains(guest) || before.imprints.at(guest) != imprint;
+    std::uint64_t& fingerprint = kept.imprints[guest];
+    for (const fs::path& file : files) fingerprint += platform::imprint_of(platform::facts_of(file));
+    return !before.imprints.contains(guest) || before.imprints.at(guest) != fingerprint;
   };
   std::vector<std::pair<fs::file_time_type, std::string>> departed;
   for (const std::string& guest : events::logged_guests(logs)) {

@@ -5,9 +5,9 @@
 
 namespace audit {
 
-class Tape {
+class RecordWriter {
  public:
-  explicit Tape(int file) : file_(file) {}
+  explicit RecordWriter(int file) : file_(file) {}
 
   void write(const Record& record) {
     encoder_.add(record);
@@ -28,7 +28,7 @@ struct Crossing {
 };
 
 // Some times, converted both ways a few pairs after they were taken.
-inline void cross(cotime_bridge* bridge, clockid_t kernel, Tape& tape) {
+inline void cross(cotime_bridge* bridge, clockid_t kernel, RecordWriter& writer) {
   std::vector<std::pair<Crossing, Crossing>> taken;
   for (auto left = std::lround(spread(1, 10)); left > 0; --left) {
     taken.emplace_back(Crossing(kernel, CLOCK_MONOTONIC_RAW), Crossing(CLOCK_MONOTONIC_RAW, kernel));
@@ -43,12 +43,12 @@ inline void cross(cotime_bridge* bridge, clockid_t kernel, Tape& tape) {
     for (Record record : {record_of(kBridged, from.before, from.after, out[0]),
                           record_of(kBridged, to.before, to.after, out[1])}) {
       record[kPreviousAt] = from.before;
-      tape.write(record);
+      writer.write(record);
     }
   }
 }
 
-[[noreturn]] inline void cross_bridges(cotime_clock* clock, Tape tape) {
+[[noreturn]] inline void cross_bridges(cotime_clock* clock, RecordWriter writer) {
   constexpr std::array kClocks{CLOCK_REALTIME, CLOCK_MONOTONIC_RAW, CLOCK_MONOTONIC, CLOCK_TAI,
                                CLOCK_BOOTTIME};
   for (std::size_t turn = 0;; ++turn) {
@@ -58,7 +58,7 @@ inline void cross(cotime_bridge* bridge, clockid_t kernel, Tape& tape) {
     if (cotime_bridge_open(clock, kernel, kernel == CLOCK_MONOTONIC_RAW ? 1 : 0, &bridge) != 0)
       fail("cotime_bridge_open");
     for (int batch = 0; batch < (kernel == CLOCK_MONOTONIC_RAW ? 100 : 10); ++batch) {
-      cross(bridge, kernel, tape);
+      cross(bridge, kernel, writer);
     }
     cotime_bridge_close(bridge);
   }
@@ -67,11 +67,11 @@ inline void cross(cotime_bridge* bridge, clockid_t kernel, Tape& tape) {
 // One cycle, which is waited for through its descriptor.
 class EventLoop {
  public:
-  EventLoop(cotime_clock* clock, int timescale, Tape& tape)
-      : scale_(std::array{CLOCK_MONOTONIC_RAW, CLOCK_REALTIME, CLOCK_TAI}.at(timescale)), tape_(&tape) {
+  EventLoop(cotime_clock* clock, int timescale, RecordWriter& writer)
+      : scale_(std::array{CLOCK_MONOTONIC_RAW, CLOCK_REALTIME, CLOCK_TAI}.at(timescale)), writer_(&writer) {
     if (cotime_cycle_open_on(clock, timescale, period_, phase_, kOnTime, max_error_, &cycle_) != 0)
       fail("cotime_cycle_open_on");
-    tape.write(record_of(kOpened, truth(), truth(), {}));
+    writer.write(record_of(kOpened, truth(), truth(), {}));
   }
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
@@ -115,22 +115,22 @@ class EventLoop {
     record[kTolerance] = kOnTime;
     record[kMaxError] = max_error_;
     record[kPreviousAt] = truth();
-    tape_->write(record);
+    writer_->write(record);
   }
 
   clockid_t scale_;
-  Tape* tape_;
+  RecordWriter* writer_;
   cotime_cycle* cycle_ = nullptr;
   std::int64_t period_ = std::llround(spread(5e6, 2e8));
   std::int64_t phase_ = truth() % period_;
   std::int64_t max_error_ = std::max<std::int64_t>(1000, std::llround(spread(10, 1e8)));
 };
 
-[[noreturn]] inline void poll_cycles(cotime_clock* clock, Tape tape) {
+[[noreturn]] inline void poll_cycles(cotime_clock* clock, RecordWriter writer) {
   for (;;) {
-    EventLoop(clock, COTIME_REFERENCE, tape).run(10);
-    EventLoop(clock, COTIME_UTC, tape).run(30);
-    EventLoop(clock, COTIME_TAI, tape).run(5);
+    EventLoop(clock, COTIME_REFERENCE, writer).run(10);
+    EventLoop(clock, COTIME_UTC, writer).run(30);
+    EventLoop(clock, COTIME_TAI, writer).run(5);
   }
 }
 

@@ -64,8 +64,8 @@ class Guest {
       fail(command[0]);
     });
     process([&] {
-      const std::jthread bridges([&] { cross_bridges(clock, Tape(file("bridge"))); });
-      poll_cycles(clock, Tape(file("event-loop")));
+      const std::jthread bridges([&] { cross_bridges(clock, RecordWriter(file("bridge"))); });
+      poll_cycles(clock, RecordWriter(file("event-loop")));
     });
   }
 

@@ -49,7 +49,7 @@ enum class SnapshotPoint : std::uint8_t { kBeforeSteering, kBeforeFlip };
 enum class Queue : std::uint8_t { kToHost, kToGuest };
 
 // A message inside the daemon.
-struct Parcel {
+struct QueuedMessage {
   Packet packet;
   HostTime entered{};
   std::uint16_t port = 0;  // The guest's place in the daemon.
@@ -82,9 +82,9 @@ class FaultPoints {
 
   // Offered each Delay_Req when its turn in the queue comes, and each reply. True if the module keeps it;
   // it may then hand it back later, twice, or never.
-  virtual bool divert(Queue /*queue*/, const Parcel& /*queued*/) { return false; }
-  virtual bool release(Queue /*queue*/, Parcel& /*queued*/) { return false; }
-  virtual bool holds_parcel() { return false; }
+  virtual bool divert(Queue /*queue*/, const QueuedMessage& /*queued*/) { return false; }
+  virtual bool release(Queue /*queue*/, QueuedMessage& /*queued*/) { return false; }
+  virtual bool holds_message() { return false; }
 
   // The points for one more of the daemon's responders. They live as long as these. Only the main thread
   // calls it.

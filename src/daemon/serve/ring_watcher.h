@@ -45,10 +45,10 @@ class RingWatcher {
     return found;
   }
 
-  void push(const platform::Parcel& parcel) {
-    if (queue_.size() < (parcel.port == kTrafficPort ? kTrafficLimit : kCapacity)) {
-      queue_.push_back(parcel);
-      requests_ += parcel.port != kTrafficPort ? 1 : 0;
+  void push(const platform::QueuedMessage& queued) {
+    if (queue_.size() < (queued.port == kTrafficPort ? kTrafficLimit : kCapacity)) {
+      queue_.push_back(queued);
+      requests_ += queued.port != kTrafficPort ? 1 : 0;
     } else {
       ++overflows_;
     }
@@ -58,11 +58,11 @@ class RingWatcher {
   [[nodiscard]] bool holds_request() const { return requests_ > 0; }
 
   // Requires !empty().
-  platform::Parcel pop() {
-    const platform::Parcel parcel = queue_.front();
+  platform::QueuedMessage pop() {
+    const platform::QueuedMessage queued = queue_.front();
     queue_.pop_front();
-    requests_ -= parcel.port != kTrafficPort ? 1 : 0;
-    return parcel;
+    requests_ -= queued.port != kTrafficPort ? 1 : 0;
+    return queued;
   }
 
   void publish_backlog() { ring_->backlog.store(queue_.size(), std::memory_order_relaxed); }
@@ -79,7 +79,7 @@ class RingWatcher {
   RequestClaims& taken_;
   transport::RingRegion* ring_ = nullptr;
   std::size_t requests_ = 0;  // In the queue.
-  boost::circular_buffer<platform::Parcel> queue_{kCapacity};
+  boost::circular_buffer<platform::QueuedMessage> queue_{kCapacity};
   std::uint64_t overflows_ = 0;
 };
 

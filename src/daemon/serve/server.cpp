@@ -7,9 +7,9 @@
 namespace cotime::host {
 namespace {
 
-using platform::Parcel;
 using platform::Point;
 using platform::Queue;
+using platform::QueuedMessage;
 
 constexpr int kPassesPerWork = 16;
 
@@ -110,10 +110,10 @@ void Server::serve_ring() {
   constexpr int kMostBetweenPolls = 8;
   bool shrank = false;
   for (int served = 0; served < kMostBetweenPolls && !ring_.empty() && !faults_.ring_occupied(); ++served) {
-    const Parcel parcel = ring_.pop();
+    const QueuedMessage queued = ring_.pop();
     shrank = true;
-    if (parcel.port != RingWatcher::kTrafficPort) {
-      serve(parcel);
+    if (queued.port != RingWatcher::kTrafficPort) {
+      serve(queued);
       break;
     }
     ++counts_.traffic;
@@ -135,7 +135,8 @@ void Server::serve_lane(Port& port) {
 }
 
 // `lane_owner` is null for the ring, where a request is charged to the guest that it names.
-std::optional<Parcel> Server::admit(const EventSnapshot& snapshot, HostTime entered, Port* lane_owner) {
+std::optional<QueuedMessage> Server::admit(const EventSnapshot& snapshot, HostTime entered,
+                                           Port* lane_owner) {
   const Path path = lane_owner != nullptr ? Path::kLane : Path::kRing;
   const auto event = snapshot.value();
   const auto request = event ? ptp::decode(event->bytes) : std::nullopt;
@@ -150,7 +151,7 @@ std::optional<Parcel> Server::admit(const EventSnapshot& snapshot, HostTime ente
     return std::nullopt;
   }
   sender->taken->heard.store(now_, std::memory_order_relaxed);
-  return Parcel{event->widened(), entered, sender->number, path};
+  return QueuedMessage{event->widened(), entered, sender->number, path};
 }
 
 // The booking comes second, so that a quiet ring costs no poll of it.
@@ -161,7 +162,7 @@ bool Server::pay_for_ring(Port& named) {
   return true;
 }
 
-void Server::serve(const Parcel& request) {
+void Server::serve(const QueuedMessage& request) {
   if (!faults_.divert(Queue::kToHost, request)) answer(request);
 }
 
@@ -170,7 +171,7 @@ void Server::serve_released() {
   if (faults_.release(Queue::kToGuest, released_)) deliver(released_);
 }
 
-void Server::answer(const Parcel& request) {
+void Server::answer(const QueuedMessage& request) {
   const auto delay_req = ptp::decode(request.packet.bytes);
   const Port* const port = ports_.find(request.port);
   if (!delay_req || port == nullptr) return;
@@ -196,7 +197,7 @@ void Server::answer(const Parcel& request) {
   reply(ptp::sync_for({reference_.timescale(), request.port}, 0, served, streamed));
 }
 
-ptp::ArrivalSample<HostTime> Server::quickest_sample(const Parcel& request, const Port& port) {
+ptp::ArrivalSample<HostTime> Server::quickest_sample(const QueuedMessage& request, const Port& port) {
   faults_.streaming();
   const std::uint64_t checksum = transport::snapshot_of(request.packet).checksum;
   ptp::ArrivalSample<HostTime> quickest{request.entered};
@@ -211,11 +212,11 @@ ptp::ArrivalSample<HostTime> Server::quickest_sample(const Parcel& request, cons
   return quickest;
 }
 
-void Server::send(const Parcel& reply) {
+void Server::send(const QueuedMessage& reply) {
   if (!faults_.divert(Queue::kToGuest, reply)) deliver(reply);
 }
 
-void Server::deliver(const Parcel& reply) {
+void Server::deliver(const QueuedMessage& reply) {
   Port* const port = ports_.find(reply.port);
   if (port == nullptr) return;
   transport::Replies& replies = port->region->replies[reply.path];
@@ -229,32 +230,32 @@ void Server::deliver(const Parcel& reply) {
   }
 }
 
-void Server::deliver_sync(const Parcel& parcel, Port& port) {
+void Server::deliver_sync(const QueuedMessage& queued, Port& port) {
   // Two responders may answer one request, and one may be the standby's. Their ids differ, so neither's
   // Follow_Up fits the other's Sync.
   const auto id = static_cast<std::uint16_t>(++port.sync_id * 2 * kResponders + responder_);
-  const bool streamed = ptp::decode(parcel.packet.bytes).value_or(ptp::Message{}).streamed;
+  const bool streamed = ptp::decode(queued.packet.bytes).value_or(ptp::Message{}).streamed;
   const ptp::Message sync =
-      ptp::sync_for({reference_.timescale(), port.number}, id, parcel.entered, streamed);
-  const EventSnapshot snapshot = transport::snapshot_of(ptp::encode(sync, parcel.packet.nonce));
-  transport::EventFrame& frame = port.region->sync[parcel.path];
+      ptp::sync_for({reference_.timescale(), port.number}, id, queued.entered, streamed);
+  const EventSnapshot snapshot = transport::snapshot_of(ptp::encode(sync, queued.packet.nonce));
+  transport::EventFrame& frame = port.region->sync[queued.path];
   if (streamed) port.region->to_guest.write(snapshot.checksum, {});
 
-  faults_.at(Point::kBeforeDepartureStamp, parcel.path, port.number);
+  faults_.at(Point::kBeforeDepartureStamp, queued.path, port.number);
   // Stores leave in order. Draining the earlier ones now makes their wait residence, not hidden delay.
   _mm_mfence();
-  transport::take_line_if_hurried(frame, parcel.packet.nonce);
+  transport::take_line_if_hurried(frame, queued.packet.nonce);
   const HostTime left = reference_.now();
-  faults_.at(Point::kAfterDepartureStamp, parcel.path, port.number);
+  faults_.at(Point::kAfterDepartureStamp, queued.path, port.number);
   frame.store(snapshot);
-  faults_.at(Point::kAfterSyncCommit, parcel.path, port.number);
+  faults_.at(Point::kAfterSyncCommit, queued.path, port.number);
   if (streamed) stream_sync(port, snapshot.checksum, left);
 
   last_reply_ = left;
   // No guest may build a bound after an alarm. Nor may it see a step first, and blame its own oscillator.
   const ReferenceStanding::Word standing = watch_ != nullptr ? watch_->check() : standing_.load();
   if (left < sync.timestamp || !standing.fine()) return;
-  send({ptp::encode(ptp::follow_up_for(sync, left), parcel.packet.nonce), left, port.number, parcel.path});
+  send({ptp::encode(ptp::follow_up_for(sync, left), queued.packet.nonce), left, port.number, queued.path});
 }
 
 // The Follow_Up comes after the last of these stamps, so it vouches for them too, and ends the guest's polls.

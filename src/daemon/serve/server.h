@@ -43,7 +43,7 @@ class Server {
   // burst.
   [[nodiscard]] bool idle(HostTime now) const;
   [[nodiscard]] HostTime last_reply() const { return last_reply_; }
-  [[nodiscard]] bool holds_request() const { return ring_.holds_request() || faults_.holds_parcel(); }
+  [[nodiscard]] bool holds_request() const { return ring_.holds_request() || faults_.holds_message(); }
 
   // Its share of the fields.
   [[nodiscard]] DaemonReport report() const;
@@ -53,16 +53,16 @@ class Server {
   void serve_ring();
   void serve_lane(Port& port);
   void serve_released();
-  [[nodiscard]] std::optional<platform::Parcel> admit(const EventSnapshot& snapshot, HostTime entered,
-                                                      Port* lane_owner);
+  [[nodiscard]] std::optional<platform::QueuedMessage> admit(const EventSnapshot& snapshot, HostTime entered,
+                                                             Port* lane_owner);
   [[nodiscard]] bool pay_for_ring(Port& named);
-  void serve(const platform::Parcel& request);
-  void answer(const platform::Parcel& request);
-  [[nodiscard]] ptp::ArrivalSample<HostTime> quickest_sample(const platform::Parcel& request,
+  void serve(const platform::QueuedMessage& request);
+  void answer(const platform::QueuedMessage& request);
+  [[nodiscard]] ptp::ArrivalSample<HostTime> quickest_sample(const platform::QueuedMessage& request,
                                                              const Port& port);
-  void send(const platform::Parcel& reply);
-  void deliver(const platform::Parcel& reply);
-  void deliver_sync(const platform::Parcel& parcel, Port& port);
+  void send(const platform::QueuedMessage& reply);
+  void deliver(const platform::QueuedMessage& reply);
+  void deliver_sync(const platform::QueuedMessage& queued, Port& port);
   void stream_sync(const Port& port, std::uint64_t checksum, HostTime left);
   [[nodiscard]] HostTime stamp_arrival(Path path);
 
@@ -75,7 +75,7 @@ class Server {
   Ports ports_;
   RateLimit& unbooked_on_ring_;
   DaemonReport counts_;
-  platform::Parcel released_;
+  platform::QueuedMessage released_;
   HostTime now_{};
   const Port* awaited_ = nullptr;  // No other lane is served until its next request.
   HostTime last_reply_{};

@@ -9,8 +9,8 @@
 #include <utility>
 
 #include "protocol/regions/regions.h"
+#include "sim/injector/injector_context.h"
 #include "sim/injector/process_tree.h"
-#include "sim/injector/stage.h"
 #include "sim/injector/traffic.h"
 #include "sim/scenario/fault_draws.h"
 
@@ -37,12 +37,12 @@ constexpr std::array<Plan, kPoints> kIdle = [] {
 
 class AgentInjector final : public platform::FaultPoints {
  public:
-  AgentInjector(Stage& stage, std::size_t guest, GuestBoard& board)
-      : stage_(stage),
-        board_(board),
-        draws_(stage.scenario, guest, stage.board.next_stream(), board_.agent_hits),
-        traffic_(stage.board),
-        ring_(regions::ring_path(stage.workspace.regions())) {}
+  AgentInjector(InjectorContext& context, std::size_t guest, GuestSharedState& shared)
+      : context_(context),
+        shared_(shared),
+        draws_(context.scenario, guest, context.shared.next_stream(), shared_.agent_hits),
+        traffic_(context.shared),
+        ring_(regions::ring_path(context.workspace.regions())) {}
 
   void at(Point point, Path path, std::uint16_t /*port*/) override {
     const Plan& plan = plans_[index_of(point)];
@@ -59,15 +59,15 @@ class AgentInjector final : public platform::FaultPoints {
 
   // Time that the guest spends frozen does not count.
   bool sleep_for(Nanos time, const platform::Bell& bell) override {
-    const Nanos began = stage_.board.now();
-    Nanos frozen = board_.frozen_for;
+    const Nanos began = context_.shared.now();
+    Nanos frozen = shared_.frozen_for;
     const Nanos due = began + time - frozen;
     bool rung = bell.sleep_for(time);
-    while (!rung && frozen != board_.frozen_for.load()) {
-      frozen = board_.frozen_for;
-      rung = bell.sleep_for(due + frozen - stage_.board.now());
+    while (!rung && frozen != shared_.frozen_for.load()) {
+      frozen = shared_.frozen_for;
+      rung = bell.sleep_for(due + frozen - context_.shared.now());
     }
-    board_.rounds_due.push(std::min(due + frozen, stage_.board.now()));
+    shared_.rounds_due.push(std::min(due + frozen, context_.shared.now()));
     return rung;
   }
 
@@ -77,7 +77,7 @@ class AgentInjector final : public platform::FaultPoints {
   }
 
   void exchanged(const ptp::Sample& sample) override {
-    const Burst next = Burst::of(stage_.board.now(), sample);
+    const Burst next = Burst::of(context_.shared.now(), sample);
     if (burst_ && burst_->absorb(next)) return;
     end_burst();
     burst_ = next;
@@ -85,7 +85,7 @@ class AgentInjector final : public platform::FaultPoints {
 
  private:
   void end_burst() {
-    if (const auto burst = std::exchange(burst_, std::nullopt)) board_.bursts.push(*burst);
+    if (const auto burst = std::exchange(burst_, std::nullopt)) shared_.bursts.push(*burst);
   }
 
   // An exchange that times out skips some points, and so may a publication. A stall that was meant for
@@ -94,7 +94,7 @@ class AgentInjector final : public platform::FaultPoints {
     switch (point) {
       case Point::kRoundBegin:
         end_burst();
-        board_.round_starts.push(stage_.board.now());
+        shared_.round_starts.push(context_.shared.now());
         return;
       case Point::kExchangeBegin:
         draw(path);
@@ -113,9 +113,9 @@ class AgentInjector final : public platform::FaultPoints {
   }
 
   void draw(Path path) {
-    const Nanos now = stage_.board.now();
+    const Nanos now = context_.shared.now();
     const auto hidden = [&](Direction direction) {
-      return stage_.board.ticks_in(draws_.delay(now, direction, Where::kHidden, path));
+      return context_.shared.ticks_in(draws_.delay(now, direction, Where::kHidden, path));
     };
     plans_[index_of(Point::kAfterSendStamp)].spin_ticks = hidden(Direction::kToHost);
     plans_[index_of(Point::kBeforeReceiveStamp)].spin_ticks = hidden(Direction::kToGuest);
@@ -124,13 +124,14 @@ class AgentInjector final : public platform::FaultPoints {
       stalls_[point] = {stall->scope, stalls_[point].length + stall->length};
       plans_[point].has_more = true;
     }
-    if (path == Path::kRing && !stage_.board.senders_have_core) stand_in_for_neighbours(now);
+    if (path == Path::kRing && !context_.shared.senders_have_core) stand_in_for_neighbours(now);
   }
 
   void stand_in_for_neighbours(Nanos now) {
     const Nanos wait = draws_.ring_backlog(now);
     auto* const ring = wait > Nanos::zero() ? ring_.current<transport::RingRegion>() : nullptr;
-    if (ring != nullptr) count_traffic(stage_.scenario, now, traffic_.top_up(*ring, wait), board_.agent_hits);
+    if (ring != nullptr)
+      count_traffic(context_.scenario, now, traffic_.top_up(*ring, wait), shared_.agent_hits);
   }
 
   void land_stalls(Point first, Point last) {
@@ -143,9 +144,9 @@ class AgentInjector final : public platform::FaultPoints {
 
   void freeze(const DrawnStall& stall, bool publishing) {
     const auto until = std::chrono::steady_clock::now() + stall.length;
-    const auto applications = process_tree(stall.scope == Process::kGuest ? board_.applications.load() : 0);
+    const auto applications = process_tree(stall.scope == Process::kGuest ? shared_.applications.load() : 0);
     signal_all(applications, SIGSTOP);
-    if (publishing) board_.bell.ring();
+    if (publishing) shared_.bell.ring();
     std::this_thread::sleep_until(until);
     signal_all(applications, SIGCONT);
   }
@@ -154,8 +155,8 @@ class AgentInjector final : public platform::FaultPoints {
   std::array<DrawnStall, kPoints> stalls_{};
   std::array<int, kPoints> spared_{};
   std::optional<Burst> burst_;
-  Stage& stage_;
-  GuestBoard& board_;
+  InjectorContext& context_;
+  GuestSharedState& shared_;
   FaultDraws draws_;
   Traffic traffic_;
   FollowedRegion ring_;
@@ -163,9 +164,9 @@ class AgentInjector final : public platform::FaultPoints {
 
 }  // namespace
 
-std::unique_ptr<platform::FaultPoints> make_agent_injector(Stage& stage, std::size_t guest,
-                                                           GuestBoard& board) {
-  return std::make_unique<AgentInjector>(stage, guest, board);
+std::unique_ptr<platform::FaultPoints> make_agent_injector(InjectorContext& context, std::size_t guest,
+                                                           GuestSharedState& shared) {
+  return std::make_unique<AgentInjector>(context, guest, shared);
 }
 
 }  // namespace cotime::sim

@@ -7,39 +7,39 @@
 #include <thread>
 #include <utility>
 
+#include "sim/injector/injector_context.h"
 #include "sim/injector/simulated_system_clock.h"
-#include "sim/injector/stage.h"
 #include "sim/injector/traffic.h"
 #include "sim/scenario/fault_draws.h"
 
 namespace cotime::sim {
 namespace {
 
-using platform::Parcel;
 using platform::Point;
 using platform::Queue;
+using platform::QueuedMessage;
 
 // Long enough for the rest of an exchange, and often the next one, to overtake.
 constexpr Range kReorderNs{1'000, 50'000};
 
 // Messages that were set aside, soonest first. It does not allocate once constructed.
-class Siding {
+class DelayQueue {
  public:
-  Siding() { held_.reserve(kCapacity); }
+  DelayQueue() { held_.reserve(kCapacity); }
 
   // A message is lost if there is no room.
-  void hold(std::uint64_t until_ticks, const Parcel& parcel) {
+  void hold(std::uint64_t until_ticks, const QueuedMessage& queued) {
     if (held_.size() == kCapacity) return;
-    held_.push_back({until_ticks, parcel});
+    held_.push_back({until_ticks, queued});
     std::ranges::push_heap(held_, std::greater{}, &Held::until_ticks);
   }
 
   [[nodiscard]] bool empty() const { return held_.empty(); }
 
-  bool release(Parcel& parcel) {
+  bool release(QueuedMessage& queued) {
     if (held_.empty() || __rdtsc() < held_.front().until_ticks) return false;
     std::ranges::pop_heap(held_, std::greater{}, &Held::until_ticks);
-    parcel = held_.back().parcel;
+    queued = held_.back().queued;
     held_.pop_back();
     return true;
   }
@@ -49,7 +49,7 @@ class Siding {
 
   struct Held {
     std::uint64_t until_ticks;
-    Parcel parcel;
+    QueuedMessage queued;
   };
 
   std::vector<Held> held_;
@@ -65,16 +65,16 @@ struct WholeDaemon {
 // For one responder. Two seldom serve at once, and then a hit may go uncounted.
 class DaemonInjector final : public platform::FaultPoints {
  public:
-  DaemonInjector(Stage& stage, std::shared_ptr<WholeDaemon> daemon)
-      : stage_(stage),
+  DaemonInjector(InjectorContext& context, std::shared_ptr<WholeDaemon> daemon)
+      : context_(context),
         daemon_(std::move(daemon)),
-        board_(stage.board),
-        service_ticks_(board_.ticks_in(kServiceTime)),
-        random_(board_.seed, {kMachineStream, board_.next_stream()}) {
-    if (has_system_clock(stage.scenario)) system_clock_.emplace(stage.scenario, board_);
-    draws_.reserve(stage.scenario.guests.size());
-    for (std::size_t guest = 0; guest < stage.scenario.guests.size(); ++guest)
-      draws_.emplace_back(stage.scenario, guest, board_.next_stream(), board_.daemon_hits);
+        shared_(context.shared),
+        service_ticks_(shared_.ticks_in(kServiceTime)),
+        random_(shared_.seed, {kMachineStream, shared_.next_stream()}) {
+    if (has_system_clock(context.scenario)) system_clock_.emplace(context.scenario, shared_);
+    draws_.reserve(context.scenario.guests.size());
+    for (std::size_t guest = 0; guest < context.scenario.guests.size(); ++guest)
+      draws_.emplace_back(context.scenario, guest, shared_.next_stream(), shared_.daemon_hits);
   }
 
   void at(Point point, Path /*path*/, std::uint16_t /*port*/) override {
@@ -85,7 +85,7 @@ class DaemonInjector final : public platform::FaultPoints {
           std::max<std::uint64_t>(occupied_until_, __rdtsc() - 2 * service_ticks_) + service_ticks_;
     } else if (point == stall_point_ && spared_-- <= 0) [[unlikely]] {
       stall_point_ = kNoPoint;
-      daemon_->frozen_until = board_.now() + stall_.length;
+      daemon_->frozen_until = shared_.now() + stall_.length;
       std::this_thread::sleep_for(std::exchange(stall_, {}).length);
     }
   }
@@ -96,7 +96,7 @@ class DaemonInjector final : public platform::FaultPoints {
   }
 
   FaultPoints& for_another_thread() override {
-    return *others_.emplace_back(std::make_unique<DaemonInjector>(stage_, daemon_));
+    return *others_.emplace_back(std::make_unique<DaemonInjector>(context_, daemon_));
   }
 
   bool ring_occupied() override { return __rdtsc() < occupied_until_; }
@@ -111,46 +111,46 @@ class DaemonInjector final : public platform::FaultPoints {
     daemon_->guest_at_port[port] = guest < draws_.size() ? guest + 1 : 0;
   }
 
-  bool divert(Queue queue, const Parcel& parcel) override {
-    const std::size_t guest = daemon_->guest_at_port[parcel.port];
+  bool divert(Queue queue, const QueuedMessage& queued) override {
+    const std::size_t guest = daemon_->guest_at_port[queued.port];
     if (guest == 0) return false;
     FaultDraws* const draws = &draws_[guest - 1];
-    const Nanos now = parcel.entered - board_.start;
+    const Nanos now = queued.entered - shared_.start;
     if (const Nanos thaw = daemon_->frozen_until; now < thaw)
-      std::this_thread::sleep_for(thaw - board_.now());
+      std::this_thread::sleep_for(thaw - shared_.now());
     const std::uint64_t offered = __rdtsc();
     if (queue == Queue::kToHost) draw_stall(*draws, now);
-    if (queue == Queue::kToHost && parcel.path == Path::kRing) trim_traffic(draws->ring_backlog(now), parcel);
+    if (queue == Queue::kToHost && queued.path == Path::kRing) trim_traffic(draws->ring_backlog(now), queued);
 
     const Fate fate = draws->fate(now);
     if (fate.lost) return true;
     const auto direction = queue == Queue::kToHost ? Direction::kToHost : Direction::kToGuest;
-    Nanos delay = draws->delay(now, direction, Where::kQueue, parcel.path);
+    Nanos delay = draws->delay(now, direction, Where::kQueue, queued.path);
     if (fate.reordered) delay += reordering();
-    if (fate.duplicated) siding(queue).hold(offered + board_.ticks_in(delay + reordering()), parcel);
+    if (fate.duplicated) delayed(queue).hold(offered + shared_.ticks_in(delay + reordering()), queued);
     if (delay == Nanos::zero()) return false;
-    siding(queue).hold(offered + board_.ticks_in(delay), parcel);
+    delayed(queue).hold(offered + shared_.ticks_in(delay), queued);
     return true;
   }
 
-  bool release(Queue queue, Parcel& parcel) override { return siding(queue).release(parcel); }
-  bool holds_parcel() override { return !std::ranges::all_of(sidings_, &Siding::empty); }
+  bool release(Queue queue, QueuedMessage& queued) override { return delayed(queue).release(queued); }
+  bool holds_message() override { return !std::ranges::all_of(delayed_, &DelayQueue::empty); }
 
  private:
   static constexpr Point kNoPoint = Point::kRoundBegin;  // The daemon never passes it.
 
-  Siding& siding(Queue queue) { return sidings_[static_cast<std::size_t>(queue)]; }
+  DelayQueue& delayed(Queue queue) { return delayed_[static_cast<std::size_t>(queue)]; }
 
   Nanos reordering() { return Nanos{static_cast<std::int64_t>(random_.within(kReorderNs))}; }
 
-  void trim_traffic(Nanos wanted, const Parcel& request) {
+  void trim_traffic(Nanos wanted, const QueuedMessage& request) {
     if (wanted == Nanos::zero()) return;
     const Nanos trim = trimmed(daemon_->trim, wanted, true_now() - request.entered);
     daemon_->trim.store(trim, std::memory_order_relaxed);
     // Each store costs the senders a cache miss.
     if (std::chrono::abs(trim - told_trim_) < kServiceTime / 4) return;
     told_trim_ = trim;
-    board_.traffic_trim.store(trim, std::memory_order_relaxed);
+    shared_.traffic_trim.store(trim, std::memory_order_relaxed);
   }
 
   // The two points of arrival are already past, so a stall there strikes the next request.
@@ -166,21 +166,21 @@ class DaemonInjector final : public platform::FaultPoints {
   int spared_ = 0;
   std::uint64_t occupied_until_ = 0;
   Nanos told_trim_{};
-  Stage& stage_;
+  InjectorContext& context_;
   std::shared_ptr<WholeDaemon> daemon_;
-  Board& board_;
+  SharedState& shared_;
   std::uint64_t service_ticks_;
   Random random_;
   std::optional<SimulatedSystemClock> system_clock_;
-  std::array<Siding, 2> sidings_;
+  std::array<DelayQueue, 2> delayed_;
   std::vector<FaultDraws> draws_;
   std::vector<std::unique_ptr<DaemonInjector>> others_;
 };
 
 }  // namespace
 
-std::unique_ptr<platform::FaultPoints> make_daemon_injector(Stage& stage) {
-  return std::make_unique<DaemonInjector>(stage, std::make_shared<WholeDaemon>());
+std::unique_ptr<platform::FaultPoints> make_daemon_injector(InjectorContext& context) {
+  return std::make_unique<DaemonInjector>(context, std::make_shared<WholeDaemon>());
 }
 
 }  // namespace cotime::sim

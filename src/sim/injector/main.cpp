@@ -4,7 +4,7 @@
 #include <iterator>
 
 #include "sim/disk/disk.h"
-#include "sim/injector/stage.h"
+#include "sim/injector/injector_context.h"
 
 namespace cotime::sim {
 namespace {
@@ -15,12 +15,12 @@ std::string text_of(const std::filesystem::path& file) {
 }
 
 // `guest` is empty for the host's disk.
-void install_disk(const Stage& stage, std::optional<std::size_t> guest, Hits& hits) {
-  disk::install([&stage, guest, &hits](disk::Operation operation, const std::filesystem::path& /*file*/) {
-    const Nanos now = stage.board.now();
+void install_disk(const InjectorContext& context, std::optional<std::size_t> guest, Hits& hits) {
+  disk::install([&context, guest, &hits](disk::Operation operation, const std::filesystem::path& /*file*/) {
+    const Nanos now = context.shared.now();
     disk::Faults all;
-    for (std::size_t i = 0; i < stage.scenario.events.size(); ++i) {
-      const Event& event = stage.scenario.events[i];
+    for (std::size_t i = 0; i < context.scenario.events.size(); ++i) {
+      const Event& event = context.scenario.events[i];
       const auto* const fault = event.as<Disk>();
       if (fault == nullptr || (fault->side == Disk::Side::kGuest) != guest.has_value()) continue;
       if ((guest && !event.guests[*guest]) || !in_force(event, now)) continue;
@@ -36,18 +36,18 @@ void install_disk(const Stage& stage, std::optional<std::size_t> guest, Hits& hi
 
 }  // namespace
 
-Stage::Stage(const std::filesystem::path& root)
+InjectorContext::InjectorContext(const std::filesystem::path& root)
     : workspace{root},
-      mapping(workspace.board(), platform::Access::kWrite, sizeof(Board)),
-      board(mapping.as<Board>()),
-      scenario(parse_scenario(text_of(workspace.scenario()), workspace.scenario(), board.seed)) {}
+      mapping(workspace.shared_state(), platform::Access::kWrite, sizeof(SharedState)),
+      shared(mapping.as<SharedState>()),
+      scenario(parse_scenario(text_of(workspace.scenario()), workspace.scenario(), shared.seed)) {}
 
-GuestBoard& Stage::map_guest(std::size_t guest) {
-  const std::size_t offset = Board::size_for(guest);
+GuestSharedState& InjectorContext::map_guest(std::size_t guest) {
+  const std::size_t offset = SharedState::size_for(guest);
   const std::size_t into_page = offset % static_cast<std::size_t>(::getpagesize());
-  guest_mapping.emplace(workspace.board(), platform::Access::kWrite, into_page + sizeof(GuestBoard),
-                        offset - into_page);
-  return guest_mapping->as<GuestBoard>(into_page);
+  guest_mapping.emplace(workspace.shared_state(), platform::Access::kWrite,
+                        into_page + sizeof(GuestSharedState), offset - into_page);
+  return guest_mapping->as<GuestSharedState>(into_page);
 }
 
 }  // namespace cotime::sim
@@ -57,13 +57,13 @@ extern "C" [[gnu::visibility("default")]] cotime::platform::FaultPoints* cotime_
     const char* argument) {
   using namespace cotime::sim;
   const std::filesystem::path machine(argument);
-  static Stage& stage = *new Stage(machine.parent_path());
-  for (std::size_t guest = 0; guest < stage.scenario.guests.size(); ++guest) {
-    if (machine != stage.workspace.guest(guest)) continue;
-    GuestBoard& board = stage.map_guest(guest);
-    install_disk(stage, guest, board.agent_hits);
-    return make_agent_injector(stage, guest, board).release();
+  static InjectorContext& context = *new InjectorContext(machine.parent_path());
+  for (std::size_t guest = 0; guest < context.scenario.guests.size(); ++guest) {
+    if (machine != context.workspace.guest(guest)) continue;
+    GuestSharedState& shared = context.map_guest(guest);
+    install_disk(context, guest, shared.agent_hits);
+    return make_agent_injector(context, guest, shared).release();
   }
-  install_disk(stage, std::nullopt, stage.board.daemon_hits);
-  return make_daemon_injector(stage).release();
+  install_disk(context, std::nullopt, context.shared.daemon_hits);
+  return make_daemon_injector(context).release();
 }

@@ -2,22 +2,23 @@
 #pragma once
 
 #include "common/platform/system_clock.h"
-#include "sim/injector/board.h"
+#include "sim/injector/shared_state.h"
 #include "sim/scenario/host_system_clock.h"
 
 namespace cotime::sim {
 
 class SimulatedSystemClock final : public platform::SystemClock {
  public:
-  SimulatedSystemClock(const Scenario& scenario, const Board& board) : clock_(scenario), board_(board) {}
+  SimulatedSystemClock(const Scenario& scenario, const SharedState& shared)
+      : clock_(scenario), shared_(shared) {}
 
-  [[nodiscard]] Nanos utc() const override { return clock_.utc(board_.now()); }
-  [[nodiscard]] Nanos tai() const override { return clock_.tai(board_.now()); }
-  [[nodiscard]] Setting setting() const override { return clock_.setting(board_.now()); }
+  [[nodiscard]] Nanos utc() const override { return clock_.utc(shared_.now()); }
+  [[nodiscard]] Nanos tai() const override { return clock_.tai(shared_.now()); }
+  [[nodiscard]] Setting setting() const override { return clock_.setting(shared_.now()); }
 
   [[nodiscard]] Discipline discipline() const override {
     using namespace std::chrono_literals;
-    const Nanos now = board_.now();
+    const Nanos now = shared_.now();
     const records::Calendar calendar = clock_.calendar(now);
     Discipline result{TIME_OK, {.maxerror = 50, .esterror = 1}};
     result.values.time.tv_sec = clock_.utc(now) / 1s;
@@ -35,7 +36,7 @@ class SimulatedSystemClock final : public platform::SystemClock {
 
  private:
   HostSystemClock clock_;
-  const Board& board_;
+  const SharedState& shared_;
 };
 
 }  // namespace cotime::sim

@@ -23,10 +23,11 @@ bool FollowedRegion::refresh(std::size_t size) {
   return true;
 }
 
-Traffic::Traffic(Board& board) : board_(board), random_(board.seed, {kMachineStream, board.next_stream()}) {}
+Traffic::Traffic(SharedState& shared)
+    : shared_(shared), random_(shared.seed, {kMachineStream, shared.next_stream()}) {}
 
 std::uint64_t Traffic::top_up(transport::RingRegion& ring, Nanos wait) {
-  const Nanos aim = std::clamp(wait + board_.traffic_trim.load(std::memory_order_relaxed),
+  const Nanos aim = std::clamp(wait + shared_.traffic_trim.load(std::memory_order_relaxed),
                                std::min(wait, kServiceTime), wait * 2);
   const auto wanted = static_cast<std::uint64_t>((aim + kServiceTime / 2) / kServiceTime);
   const std::uint64_t waiting = ring.backlog.load(std::memory_order_relaxed);
@@ -36,7 +37,7 @@ std::uint64_t Traffic::top_up(transport::RingRegion& ring, Nanos wait) {
   for (std::uint64_t i = 0; i < count; ++i)
     ring.slot(first + i).write({.nonce = random_(), .bytes = {kNotTime}});
   // The backlog does not show these until the daemon has seen them.
-  const std::uint64_t give_up = platform::ordered_ticks() + board_.ticks_in(kServiceTime * count);
+  const std::uint64_t give_up = platform::ordered_ticks() + shared_.ticks_in(kServiceTime * count);
   while (ring.backlog.load(std::memory_order_relaxed) <= waiting && platform::ordered_ticks() < give_up) {
   }
   return count;
@@ -50,7 +51,7 @@ std::uint64_t Traffic::keep_up(transport::RingRegion& ring, Nanos wait) {
   const std::uint64_t count = top_up(ring, wait);
   last_backlog_ = backlog;
   const bool unseen = count > 0 && ring.backlog.load(std::memory_order_relaxed) == backlog;
-  unseen_until_ = unseen ? platform::ordered_ticks() + board_.ticks_in(kLongerThanASleep) : 0;
+  unseen_until_ = unseen ? platform::ordered_ticks() + shared_.ticks_in(kLongerThanASleep) : 0;
   return count;
 }
 

@@ -6,7 +6,7 @@
 
 #include "common/platform/mapping.h"
 #include "protocol/transport/layout.h"
-#include "sim/injector/board.h"
+#include "sim/injector/shared_state.h"
 #include "sim/scenario/random.h"
 
 namespace cotime::sim {
@@ -41,7 +41,7 @@ class FollowedRegion {
 // same messages.
 class Traffic {
  public:
-  explicit Traffic(Board& board);
+  explicit Traffic(SharedState& shared);
 
   // Sends what the queue lacks for a wait of `wait`, and returns how many messages that was.
   std::uint64_t top_up(transport::RingRegion& ring, Nanos wait);
@@ -49,7 +49,7 @@ class Traffic {
   std::uint64_t keep_up(transport::RingRegion& ring, Nanos wait);
 
  private:
-  const Board& board_;
+  const SharedState& shared_;
   Random random_;
   std::uint64_t last_backlog_ = 0;
   std::uint64_t unseen_until_ = 0;  // In ticks.

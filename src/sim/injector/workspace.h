@@ -11,7 +11,7 @@ struct Workspace {
 
   File root;
 
-  [[nodiscard]] File board() const { return root / "board"; }
+  [[nodiscard]] File shared_state() const { return root / "board"; }
   [[nodiscard]] File scenario() const { return root / "scenario.toml"; }
   [[nodiscard]] File regions() const { return root / "regions"; }
   [[nodiscard]] File host() const { return root / "host"; }

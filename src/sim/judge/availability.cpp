@@ -17,14 +17,14 @@ constexpr Nanos kMargin = 200ms;
 
 class RecoveryJudge {
  public:
-  RecoveryJudge(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable)
-      : hearing_(hearing),
+  RecoveryJudge(const CheckContext& context, const std::vector<Gap>& gaps, const Provable& provable)
+      : context_(context),
         gaps_(gaps),
         provable_(provable),
-        starved_(hearing.timeline.busy() | silences_of(hearing)) {}
+        starved_(context.timeline.busy() | silences_of(context)) {}
 
   void judge() {
-    for (const FreeStretch& stretch : hearing_.timeline.free_stretches()) judge_stretch(stretch);
+    for (const FreeStretch& stretch : context_.timeline.free_stretches()) judge_stretch(stretch);
     judge_whole_gaps();
   }
 
@@ -52,13 +52,13 @@ class RecoveryJudge {
 
   // The scenario left a clean path. Slow exchanges are no excuse, since they may be the agent's own fault.
   void accuse(const Span& waited, std::string what) {
-    hearing_.breach(Promise::kRecovery, waited.at, std::move(what));
+    context_.breach(Promise::kRecovery, waited.at, std::move(what));
     accused_.push_back(waited);
   }
 
   void note_recovery(const FreeStretch& stretch, Nanos took) const {
-    hearing_.checked(Promise::kRecovery);
-    GuestVerdict& findings = hearing_.findings();
+    context_.checked(Promise::kRecovery);
+    GuestVerdict& findings = context_.findings();
     const Cause cause = stretch.after;
     findings.recoveries.push_back({std::string(name(cause)), stretch.span.at, took});
     const auto keep_slowest = [&](std::optional<Nanos>& slowest) {
@@ -88,7 +88,7 @@ class RecoveryJudge {
   [[nodiscard]] SpanSet chances() const {
     std::vector<Span> spans = provable_.lasting(kMargin).spans();
     std::erase_if(spans, [](const Span& span) { return span.length() < kLasting; });
-    for (const FreeStretch& stretch : hearing_.timeline.free_stretches()) {
+    for (const FreeStretch& stretch : context_.timeline.free_stretches()) {
       if (stretch.span.length() >= kLasting && is_starved(stretch.span)) spans.push_back(stretch.span);
     }
     return SpanSet(std::move(spans));
@@ -96,7 +96,7 @@ class RecoveryJudge {
 
   // Faults that come oftener than every 3 s leave no stretch to judge, so a gap's chances are added up too.
   void judge_whole_gaps() const {
-    const Timeline& timeline = hearing_.timeline;
+    const Timeline& timeline = context_.timeline;
     const SpanSet stopped =
         timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause, Cause::kDaemonOutage, Cause::kAgentOutage});
     const SpanSet owed =
@@ -105,23 +105,23 @@ class RecoveryJudge {
     const SpanSet owed_but_for_leaps = owed | timeline.of(Cause::kClockAhead).without(stopped);
     const SpanSet accused(accused_);
     for (const Gap& gap : gaps_) {
-      const Span span{gap.span.at, std::min(gap.span.until, hearing_.scenario.length)};
+      const Span span{gap.span.at, std::min(gap.span.until, context_.scenario.length)};
       if (span.length() - stopped.overlap(span) <= kRecoveryLimit || accused.touches(span)) continue;
       const Nanos missed = owed.overlap(span);
       if (missed <= kRecoveryLimit) {
-        GuestVerdict& findings = hearing_.findings();
+        GuestVerdict& findings = context_.findings();
         const bool after_leap = owed_but_for_leaps.overlap(span) > kRecoveryLimit;
         (after_leap ? findings.missed_after_leaps : findings.not_judged).push_back(span);
         continue;
       }
-      hearing_.checked(Promise::kRecovery);
-      hearing_.breach(Promise::kRecovery, span.at,
+      context_.checked(Promise::kRecovery);
+      context_.breach(Promise::kRecovery, span.at,
                       fmt::format("outside SYNCED for {}, though it could be proved for {} of that",
                                   spoken(span.length()), spoken(missed)));
     }
   }
 
-  const Hearing& hearing_;
+  const CheckContext& context_;
   const std::vector<Gap>& gaps_;
   const Provable& provable_;
   SpanSet starved_;  // The host was busy, or exchanges were overdue.
@@ -130,10 +130,10 @@ class RecoveryJudge {
 
 }  // namespace
 
-std::vector<Gap> gaps_of(const Hearing& hearing) {
-  const std::vector<Span>& losses = hearing.timeline.after_losses().spans();
+std::vector<Gap> gaps_of(const CheckContext& context) {
+  const std::vector<Span>& losses = context.timeline.after_losses().spans();
   std::vector<Gap> all;
-  for (const ReaderLog& log : hearing.evidence().readers) {
+  for (const ReaderLog& log : context.evidence().readers) {
     const Nanos cut_off = log.confined && !losses.empty() ? losses.front().at : Gap::kNever;
     for (Gap gap : log.gaps.view()) {
       gap.span.until = std::min(gap.span.until, cut_off);
@@ -150,21 +150,21 @@ std::vector<Gap> gaps_of(const Hearing& hearing) {
   return gaps;
 }
 
-void judge_availability(const Hearing& hearing) {
-  if (hearing.evidence().readers.empty()) return;
-  std::vector<Gap> gaps = gaps_of(hearing);
+void judge_availability(const CheckContext& context) {
+  if (context.evidence().readers.empty()) return;
+  std::vector<Gap> gaps = gaps_of(context);
   Nanos last_reading{0};
-  for (const ReaderLog& log : hearing.evidence().readers)
+  for (const ReaderLog& log : context.evidence().readers)
     last_reading = std::max(last_reading, log.observed.until);
   // Readers that fell silent, or never could open the clock, prove nothing.
   const bool silent =
-      hearing.findings().readings == 0 || hearing.scenario.length - last_reading > kRecoveryLimit;
+      context.findings().readings == 0 || context.scenario.length - last_reading > kRecoveryLimit;
   if (silent && (gaps.empty() || gaps.back().span.until != Gap::kNever))
     gaps.push_back({Gap::kNever, {last_reading, Gap::kNever}});
 
-  const Provable provable(hearing.setup(), hearing.evidence().exchanges, hearing.timeline);
-  RecoveryJudge(hearing, gaps, provable).judge();
-  judge_dropouts(hearing, gaps, provable);
+  const Provable provable(context.setup(), context.evidence().exchanges, context.timeline);
+  RecoveryJudge(context, gaps, provable).judge();
+  judge_dropouts(context, gaps, provable);
 }
 
 }  // namespace cotime::sim

@@ -29,13 +29,13 @@ struct Harm {
 };
 
 // The host keeps all guests' copies in one store.
-Harm harm_to(const Hearing& hearing, Disk::Side side) {
+Harm harm_to(const CheckContext& context, Disk::Side side) {
   std::vector<Span> damage;
   std::vector<Span> errors;
-  for (const LandedFault& fault : hearing.all.faults) {
-    const auto* disk = hearing.scenario.events.at(fault.event).as<Disk>();
+  for (const LandedFault& fault : context.all.faults) {
+    const auto* disk = context.scenario.events.at(fault.event).as<Disk>();
     if (disk == nullptr || disk->side != side) continue;
-    if (side == Disk::Side::kGuest && !strikes(fault, hearing.scenario, hearing.guest)) continue;
+    if (side == Disk::Side::kGuest && !strikes(fault, context.scenario, context.guest)) continue;
     if (disk->damages()) damage.push_back({fault.span.at, fault.span.at});
     if (disk->fault == Disk::Fault::kError) errors.push_back(fault.span);
   }
@@ -50,17 +50,17 @@ bool is_own(const CalibrationCall& call, const Range& ppm) {
 
 }  // namespace
 
-void judge_calibration(const Hearing& hearing) {
-  const std::vector<CalibrationCall>& calls = hearing.evidence().calibration;
+void judge_calibration(const CheckContext& context) {
+  const std::vector<CalibrationCall>& calls = context.evidence().calibration;
   if (calls.empty()) return;
-  const Harm own_harm = harm_to(hearing, Disk::Side::kGuest);
-  const Harm host_harm = harm_to(hearing, Disk::Side::kHost);
-  const Range ppm = Oscillator::of_guest(hearing.scenario, hearing.guest).ppm_range();
+  const Harm own_harm = harm_to(context, Disk::Side::kGuest);
+  const Harm host_harm = harm_to(context, Disk::Side::kHost);
+  const Range ppm = Oscillator::of_guest(context.scenario, context.guest).ppm_range();
   std::vector<CalibrationCall> saves;
   for (const CalibrationCall& call : calls) {
     if (call.kind == Kind::kRefused) continue;
     if (call.kind != Kind::kStarted && call.version != 0 && !is_own(call, ppm)) {
-      hearing.breach(Promise::kCalibration, call.span.at,
+      context.breach(Promise::kCalibration, call.span.at,
                      fmt::format("version {} has {:.0f} ppb, which this guest's counter never had",
                                  call.version, call.calibration.frequency_ppb));
     }
@@ -69,7 +69,7 @@ void judge_calibration(const Hearing& hearing) {
     const auto saved = later == saves.begin() ? std::nullopt : std::optional{*std::prev(later)};
     if (call.kind == Kind::kSaved) saves.push_back(call);
     if (!saved) continue;
-    hearing.checked(Promise::kCalibration);
+    context.checked(Promise::kCalibration);
     if (call.version > saved->version ||
         (call.version == saved->version && call.calibration == saved->calibration))
       continue;
@@ -78,7 +78,7 @@ void judge_calibration(const Hearing& hearing) {
     const Span since{saved->span.at, call.span.until};
     const bool lasts = own_harm.lasts(since, call.span) || host_harm.lasts(since, call.span);
     if (own_harm.came(since) && host_harm.came(since) && lasts) continue;
-    hearing.breach(Promise::kCalibration, call.span.at,
+    context.breach(Promise::kCalibration, call.span.at,
                    call.version == saved->version
                        ? fmt::format("version {} came back with other values", saved->version)
                        : fmt::format("version {} was acknowledged, and later {} was the newest",

@@ -8,7 +8,7 @@
 namespace cotime::sim {
 
 // One guest before the judge.
-struct Hearing {
+struct CheckContext {
   const Scenario& scenario;
   const Evidence& all;
   std::size_t guest;
@@ -28,24 +28,24 @@ struct Hearing {
 };
 
 // The stretches in which any of the guest's readers was outside SYNCED, in order.
-[[nodiscard]] std::vector<Gap> gaps_of(const Hearing& hearing);
+[[nodiscard]] std::vector<Gap> gaps_of(const CheckContext& context);
 
 // The longest that the agent leaves between rounds.
 [[nodiscard]] Nanos period_of(const GuestSetup& setup);
 // From when an exchange was long overdue, whatever the cause, until the next one.
-[[nodiscard]] SpanSet silences_of(const Hearing& hearing);
+[[nodiscard]] SpanSet silences_of(const CheckContext& context);
 
-void judge_readings(const Hearing& hearing);
-void judge_availability(const Hearing& hearing);
-void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable);
-void judge_round_rate(const Hearing& hearing);
-void judge_calibration(const Hearing& hearing);
-void judge_firings(const Hearing& hearing);
-void judge_translations(const Hearing& hearing);
+void judge_readings(const CheckContext& context);
+void judge_availability(const CheckContext& context);
+void judge_dropouts(const CheckContext& context, const std::vector<Gap>& gaps, const Provable& provable);
+void judge_round_rate(const CheckContext& context);
+void judge_calibration(const CheckContext& context);
+void judge_firings(const CheckContext& context);
+void judge_translations(const CheckContext& context);
 
 void judge_calibration_owners(const Evidence& evidence, Verdict& verdict);
 void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verdict& verdict);
-[[nodiscard]] std::vector<Skew> skews_of(const std::vector<Hearing>& hearings);
-[[nodiscard]] FiringPairs firing_pairs_of(const std::vector<Hearing>& hearings, std::size_t threads);
+[[nodiscard]] std::vector<Skew> skews_of(const std::vector<CheckContext>& contexts);
+[[nodiscard]] FiringPairs firing_pairs_of(const std::vector<CheckContext>& contexts, std::size_t threads);
 
 }  // namespace cotime::sim

@@ -43,23 +43,23 @@ std::optional<bool> worsens_throughout(const Event& event, std::size_t guest) {
   return std::nullopt;
 }
 
-SpanSet worsenings_of(const Hearing& hearing) {
+SpanSet worsenings_of(const CheckContext& context) {
   std::vector<Span> spans;
-  for (const Event& event : hearing.scenario.events) {
-    const auto throughout = worsens_throughout(event, hearing.guest);
+  for (const Event& event : context.scenario.events) {
+    const auto throughout = worsens_throughout(event, context.guest);
     if (!throughout) continue;
     for (const Span& span : event.occurrences())
       spans.push_back({span.at, *throughout ? span.until : span.at});
   }
-  return SpanSet(std::move(spans)) | silences_of(hearing) |
-         hearing.timeline.of({Cause::kPause, Cause::kDaemonOutage, Cause::kAgentOutage});
+  return SpanSet(std::move(spans)) | silences_of(context) |
+         context.timeline.of({Cause::kPause, Cause::kDaemonOutage, Cause::kAgentOutage});
 }
 
 // While quick exchanges keep coming. One round in a row may be slow, or lost.
-SpanSet quick_spells(const Hearing& hearing, Nanos period) {
-  const GuestSetup& setup = hearing.setup();
+SpanSet quick_spells(const CheckContext& context, Nanos period) {
+  const GuestSetup& setup = context.setup();
   std::vector<Span> spans;
-  for (const Burst& burst : hearing.evidence().exchanges.bursts) {
+  for (const Burst& burst : context.evidence().exchanges.bursts) {
     if (burst.round_trip - setup.floor_to_host - setup.floor_to_guest >= kQuickRoundTrip) continue;
     if (spans.empty() || spans.back().until < burst.at) spans.push_back({burst.at, burst.at});
     spans.back().until = burst.at + 2 * period + kFirstRound;
@@ -77,17 +77,17 @@ std::optional<Nanos> quick_round_trip(const ExchangeLog& exchanges, const Span& 
   return trips.empty() ? std::nullopt : std::optional(trips[trips.size() / 4]);
 }
 
-Span silence_around(const Hearing& hearing, Nanos moment) {
-  const std::vector<Burst>& bursts = hearing.evidence().exchanges.bursts;
+Span silence_around(const CheckContext& context, Nanos moment) {
+  const std::vector<Burst>& bursts = context.evidence().exchanges.bursts;
   const auto next = std::ranges::upper_bound(bursts, moment, {}, &Burst::at);
   return {next == bursts.begin() ? 0ns : std::prev(next)->at,
-          next == bursts.end() ? hearing.scenario.length : next->at};
+          next == bursts.end() ? context.scenario.length : next->at};
 }
 
 // For each round in the span, when its last exchange that met no stall was completed.
-std::vector<Nanos> served_rounds(const Hearing& hearing, const Span& span) {
-  const std::vector<Burst>& bursts = hearing.evidence().exchanges.bursts;
-  const std::vector<Nanos>& starts = hearing.evidence().round_starts;
+std::vector<Nanos> served_rounds(const CheckContext& context, const Span& span) {
+  const std::vector<Burst>& bursts = context.evidence().exchanges.bursts;
+  const std::vector<Nanos>& starts = context.evidence().round_starts;
   const auto round_at = [&](Nanos time) { return std::ranges::upper_bound(starts, time); };
   std::vector<Nanos> rounds;
   for (auto burst = std::ranges::lower_bound(bursts, span.at, {}, &Burst::at);
@@ -99,19 +99,19 @@ std::vector<Nanos> served_rounds(const Hearing& hearing, const Span& span) {
   return rounds;
 }
 
-class Inquest {
+class DropoutAnalysis {
  public:
-  Inquest(const Hearing& hearing, const Provable& provable)
-      : hearing_(hearing),
-        timeline_(hearing.timeline),
+  DropoutAnalysis(const CheckContext& context, const Provable& provable)
+      : context_(context),
+        timeline_(context.timeline),
         provable_(provable),
-        period_(period_of(hearing.setup())),
+        period_(period_of(context.setup())),
         set_aside_(
             prolonged(timeline_.of({Cause::kBoot, Cause::kRogue, Cause::kPause}), kFirstRound + period_)),
         outages_(prolonged(timeline_.of({Cause::kDaemonOutage, Cause::kAgentOutage}), kFirstRound)),
         interruptions_(timeline_.of({Cause::kPause, Cause::kDaemonOutage, Cause::kAgentOutage})),
-        worsenings_(worsenings_of(hearing)),
-        quick_(quick_spells(hearing, period_)) {}
+        worsenings_(worsenings_of(context)),
+        quick_(quick_spells(context, period_)) {}
 
   // `leaving` runs from the last SYNCED reading to the first that was not.
   [[nodiscard]] bool sets_aside(const Span& leaving) const { return set_aside_.touches(leaving); }
@@ -146,7 +146,7 @@ class Inquest {
     std::optional<Nanos> previous;
     Nanos recovery_began{};
     bool has_lapsed = false;
-    for (const Nanos round : served_rounds(hearing_, gap.span)) {
+    for (const Nanos round : served_rounds(context_, gap.span)) {
       if (!previous || round - *previous > kSilence || interruptions_.touches({*previous, round})) {
         recovery_began = round;
         has_lapsed = false;
@@ -173,7 +173,7 @@ class Inquest {
   // guest's few rounds may not show what most guests' do. A silence counts only if it would have used up
   // the `margin` with which the guest entered.
   [[nodiscard]] bool machine_slowed(Nanos entered, Nanos margin, Nanos left) const {
-    if (hearing_.all.is_virtual) return false;
+    if (context_.all.is_virtual) return false;
     const auto slowed = [&](const GuestEvidence& guest) {
       const auto before = quick_round_trip(guest.exchanges, {entered - 1s, entered});
       const auto lately =
@@ -181,15 +181,15 @@ class Inquest {
       return before && lately && *lately > *before + kSyncedLimit - kProvableLimit;
     };
     const Nanos silence = std::max(std::min(margin, kPremature), period_ + kFirstRound);
-    const bool overdue = !quick_round_trip(hearing_.evidence().exchanges, {left - silence, left});
-    const auto& guests = hearing_.all.guests;
-    return overdue || slowed(hearing_.evidence()) ||
+    const bool overdue = !quick_round_trip(context_.evidence().exchanges, {left - silence, left});
+    const auto& guests = context_.all.guests;
+    return overdue || slowed(context_.evidence()) ||
            2 * std::ranges::count_if(guests, slowed) > std::ssize(guests);
   }
 
   // A steered reference leaves too little margin to ride one out.
   [[nodiscard]] bool in_short_outage(const Span& leaving) const {
-    if (hearing_.setup().steering_ppm != 0) return false;
+    if (context_.setup().steering_ppm != 0) return false;
     return std::ranges::any_of(outages_.touching(leaving), [&](const Span& outage) {
       const Nanos from = outage.at - kQuickFor;
       return outage.length() <= kRideThrough + kFirstRound && quick_.covers({from, outage.at}) &&
@@ -199,13 +199,13 @@ class Inquest {
 
   // A margin that something else had worn thin may run out in any take-over.
   [[nodiscard]] bool in_single_failure(const Span& leaving) const {
-    const Span silence = silence_around(hearing_, leaving.until);
+    const Span silence = silence_around(context_, leaving.until);
     const Span waited{silence.at, leaving.until};
     return cause_of(leaving) == DropoutCause::kOther && waited.length() > period_ + kThinMargin &&
            timeline_.single_failures().touches(waited) && !interruptions_.touches(waited);
   }
 
-  const Hearing& hearing_;
+  const CheckContext& context_;
   const Timeline& timeline_;
   const Provable& provable_;
   Nanos period_;
@@ -223,38 +223,38 @@ Nanos period_of(const GuestSetup& setup) {
   return setup.auto_rate && setup.trusts_shared() ? kSlowestAuto : sync::period_for(setup.sync_hz);
 }
 
-SpanSet silences_of(const Hearing& hearing) {
-  const Nanos overdue = period_of(hearing.setup()) + 100ms;
+SpanSet silences_of(const CheckContext& context) {
+  const Nanos overdue = period_of(context.setup()) + 100ms;
   std::vector<Span> spans;
   const auto add = [&](Nanos from, Nanos until) {
     if (until - from > overdue) spans.push_back({from + overdue, until});
   };
   Nanos previous{0};
-  for (const Burst& burst : hearing.evidence().exchanges.bursts)
+  for (const Burst& burst : context.evidence().exchanges.bursts)
     add(std::exchange(previous, burst.at), burst.at);
-  add(previous, hearing.scenario.length);
+  add(previous, context.scenario.length);
   return SpanSet(std::move(spans));
 }
 
-void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable) {
-  GuestVerdict& findings = hearing.findings();
-  const Inquest inquest(hearing, provable);
-  const SpanSet not_running = hearing.timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause});
+void judge_dropouts(const CheckContext& context, const std::vector<Gap>& gaps, const Provable& provable) {
+  GuestVerdict& findings = context.findings();
+  const DropoutAnalysis analysis(context, provable);
+  const SpanSet not_running = context.timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause});
   const Gap* earlier = nullptr;
   for (const Gap& gap : gaps) {
-    const Span span{gap.span.at, std::min(gap.span.until, hearing.scenario.length)};
+    const Span span{gap.span.at, std::min(gap.span.until, context.scenario.length)};
     if (span.length() < 0ns) continue;
     findings.outside_synced += span.length() - not_running.overlap(span);
     const Span leaving{gap.last_synced, gap.span.at};
-    if (gap.last_synced != Gap::kNever && !inquest.sets_aside(leaving)) {
-      const Span silence = silence_around(hearing, span.at);
-      findings.dropouts.push_back({span, inquest.cause_of(leaving), inquest.avoidable(leaving, earlier),
+    if (gap.last_synced != Gap::kNever && !analysis.sets_aside(leaving)) {
+      const Span silence = silence_around(context, span.at);
+      findings.dropouts.push_back({span, analysis.cause_of(leaving), analysis.avoidable(leaving, earlier),
                                    silence.length(), span.at - silence.at,
-                                   earlier != nullptr && inquest.entry_was_due(*earlier)});
+                                   earlier != nullptr && analysis.entry_was_due(*earlier)});
     }
     earlier = &gap;
   }
-  for (const ReaderLog& log : hearing.evidence().readers)
+  for (const ReaderLog& log : context.evidence().readers)
     findings.unlisted_dropouts = std::max(findings.unlisted_dropouts, log.unlisted_gaps);
 }
 

@@ -17,10 +17,10 @@ using Outcome = Firing::Outcome;
 Nanos delay_of(const Firing& firing) { return firing.woke - firing.deadline; }
 
 // A wait that spanned a pause says nothing about the scheduler.
-bool is_measurable(const Hearing& hearing, const Firing& firing) {
+bool is_measurable(const CheckContext& context, const Firing& firing) {
   return firing.outcome != Outcome::kUntrusted && firing.doubt != kUnbounded &&
          (firing.outcome == Outcome::kOnTime ||
-          !hearing.timeline.hindered(Cause::kPause, {firing.deadline, firing.woke}));
+          !context.timeline.hindered(Cause::kPause, {firing.deadline, firing.woke}));
 }
 
 std::string_view fault_in(const Firing& firing, Nanos last_deadline) {
@@ -40,17 +40,17 @@ std::string_view fault_in(const Firing& firing, Nanos last_deadline) {
 using Volleys = std::map<Nanos, std::vector<Nanos>>;
 
 // Ticks are owed from one trusted firing to the next, unless the guest was paused or off in between.
-void add_owed_ticks(const Hearing& hearing, Volleys& volleys) {
-  const Nanos period = hearing.setup().firing_period();
-  const SpanSet stopped = hearing.timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause});
-  const std::vector<Firing>& firings = hearing.evidence().firings;
+void add_owed_ticks(const CheckContext& context, Volleys& volleys) {
+  const Nanos period = context.setup().firing_period();
+  const SpanSet stopped = context.timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause});
+  const std::vector<Firing>& firings = context.evidence().firings;
   for (std::size_t i = 1; i < firings.size(); ++i) {
     const Firing& last = firings[i - 1];
     const Firing& firing = firings[i];
     if (last.outcome == Outcome::kUntrusted || firing.outcome == Outcome::kUntrusted ||
         stopped.touches({last.returned, firing.returned}))
       continue;
-    const Nanos until = std::min(firing.deadline, hearing.scenario.length);
+    const Nanos until = std::min(firing.deadline, context.scenario.length);
     for (Nanos missed = std::max(last.deadline, Nanos{0}) + period; missed < until; missed += period)
       volleys[missed].push_back(kUnbounded);
     volleys[firing.deadline].push_back(firing.returned);
@@ -67,35 +67,35 @@ struct Extent {
 
 }  // namespace
 
-void judge_firings(const Hearing& hearing) {
+void judge_firings(const CheckContext& context) {
   Histogram delay;
   Histogram lateness;
   Nanos last_deadline = Nanos::min();
   std::map<std::string_view, std::pair<Nanos, std::uint64_t>> faults;
-  for (const Firing& firing : hearing.evidence().firings) {
-    ++hearing.findings().firings.at(static_cast<std::size_t>(firing.outcome));
+  for (const Firing& firing : context.evidence().firings) {
+    ++context.findings().firings.at(static_cast<std::size_t>(firing.outcome));
     if (firing.outcome == Outcome::kUntrusted) continue;
-    hearing.checked(Promise::kFiring);
+    context.checked(Promise::kFiring);
     const std::string_view fault = fault_in(firing, last_deadline);
-    if (!fault.empty() && !hearing.timeline.hindered(Cause::kRogue, {firing.deadline, firing.woke}))
+    if (!fault.empty() && !context.timeline.hindered(Cause::kRogue, {firing.deadline, firing.woke}))
       ++faults.try_emplace(fault, firing.deadline, 0).first->second.second;
     last_deadline = firing.deadline;
-    if (!is_measurable(hearing, firing)) continue;
+    if (!is_measurable(context, firing)) continue;
     delay.add(delay_of(firing));
     lateness.add(delay_of(firing) - firing.clock_error);
   }
   for (const auto& [fault, first_and_count] : faults)
-    hearing.breach(Promise::kFiring, first_and_count.first, fmt::format("an actuator {}", fault),
+    context.breach(Promise::kFiring, first_and_count.first, fmt::format("an actuator {}", fault),
                    first_and_count.second);
-  hearing.findings().scheduler_delay = delay.quantiles();
-  hearing.findings().lateness = lateness.quantiles();
+  context.findings().scheduler_delay = delay.quantiles();
+  context.findings().lateness = lateness.quantiles();
 }
 
-FiringPairs firing_pairs_of(const std::vector<Hearing>& hearings, std::size_t threads) {
+FiringPairs firing_pairs_of(const std::vector<CheckContext>& contexts, std::size_t threads) {
   std::map<Nanos, Volleys> by_period;
-  for (const Hearing& hearing : hearings) {
-    if (hearing.setup().fires_per_s > 0 && hearing.setup().fire_threads == threads)
-      add_owed_ticks(hearing, by_period[hearing.setup().firing_period()]);
+  for (const CheckContext& context : contexts) {
+    if (context.setup().fires_per_s > 0 && context.setup().fire_threads == threads)
+      add_owed_ticks(context, by_period[context.setup().firing_period()]);
   }
   FiringPairs pairs;
   for (auto& [period, volleys] : by_period) {
@@ -115,7 +115,7 @@ FiringPairs firing_pairs_of(const std::vector<Hearing>& hearings, std::size_t th
   return pairs;
 }
 
-std::vector<Skew> skews_of(const std::vector<Hearing>& hearings) {
+std::vector<Skew> skews_of(const std::vector<CheckContext>& contexts) {
   struct Volley {
     std::size_t guests = 0;
     Extent total;
@@ -123,9 +123,9 @@ std::vector<Skew> skews_of(const std::vector<Hearing>& hearings) {
     Extent scheduler;
   };
   std::map<Nanos, Volley> volleys;
-  for (const Hearing& hearing : hearings) {
-    for (const Firing& firing : hearing.evidence().firings) {
-      if (!is_measurable(hearing, firing)) continue;
+  for (const CheckContext& context : contexts) {
+    for (const Firing& firing : context.evidence().firings) {
+      if (!is_measurable(context, firing)) continue;
       Volley& volley = volleys[firing.deadline];
       ++volley.guests;
       volley.total.add(delay_of(firing) - firing.clock_error);

@@ -149,15 +149,15 @@ std::vector<Span> shared_faults(const Scenario& scenario, const Evidence& eviden
 
 }  // namespace
 
-void judge_round_rate(const Hearing& hearing) {
-  const std::vector<Nanos>& starts = hearing.evidence().round_starts;
-  const double usual = std::max(hearing.setup().sync_hz, kDefaultRate) * in_seconds(kWindow);
+void judge_round_rate(const CheckContext& context) {
+  const std::vector<Nanos>& starts = context.evidence().round_starts;
+  const double usual = std::max(context.setup().sync_hz, kDefaultRate) * in_seconds(kWindow);
   const auto allowed = static_cast<std::size_t>(4 * usual) + 8;
-  hearing.checked(Promise::kHerd, starts.size());
+  context.checked(Promise::kHerd, starts.size());
   for (std::size_t i = allowed; i < starts.size(); ++i) {
     const Span span{starts[i - allowed], starts[i]};
-    if (span.length() >= kWindow || hearing.timeline.hindered(Cause::kRogue, span)) continue;
-    hearing.breach(Promise::kHerd, span.at, fmt::format("more than {} rounds began within 100 ms", allowed));
+    if (span.length() >= kWindow || context.timeline.hindered(Cause::kRogue, span)) continue;
+    context.breach(Promise::kHerd, span.at, fmt::format("more than {} rounds began within 100 ms", allowed));
     return;
   }
 }

@@ -32,18 +32,18 @@ constexpr std::array<Charge, kChecks> kCharges{{
     {Promise::kOrder, "a handle had no time, though another had read {}"},
 }};
 
-void sum_up(const Hearing& hearing) {
-  GuestVerdict& findings = hearing.findings();
+void sum_up(const CheckContext& context) {
+  GuestVerdict& findings = context.findings();
   Histogram error;
   Histogram bound;
-  for (const ReaderLog& log : hearing.evidence().readers) {
+  for (const ReaderLog& log : context.evidence().readers) {
     const auto [unsynced, holdover, synced] = log.readings;
     findings.readings += unsynced + holdover + synced;
     for (const Promise promise : {Promise::kOrder, Promise::kSlewing, Promise::kOvershoot})
-      hearing.checked(promise, holdover + synced);
-    hearing.checked(Promise::kSynced, synced);
-    hearing.checked(Promise::kHoldover, holdover);
-    hearing.checked(Promise::kSyncedUntil, log.promises);
+      context.checked(promise, holdover + synced);
+    context.checked(Promise::kSynced, synced);
+    context.checked(Promise::kHoldover, holdover);
+    context.checked(Promise::kSyncedUntil, log.promises);
     error.add(log.synced_error);
     bound.add(log.synced_bound);
     findings.worst_holdover_bound = std::max(findings.worst_holdover_bound, log.worst_holdover_bound);
@@ -53,17 +53,17 @@ void sum_up(const Hearing& hearing) {
   findings.bound = bound.quantiles();
 }
 
-void note_assumptions(const Hearing& hearing) {
-  const std::vector<Gap> gaps = gaps_of(hearing);
-  std::vector<BrokenAssumption>& assumptions = hearing.findings().assumptions;
-  for (const auto& [span, cause] : hearing.timeline.hindrances()) {
+void note_assumptions(const CheckContext& context) {
+  const std::vector<Gap> gaps = gaps_of(context);
+  std::vector<BrokenAssumption>& assumptions = context.findings().assumptions;
+  for (const auto& [span, cause] : context.timeline.hindrances()) {
     if (cause < Cause::kEnvelope) continue;
     BrokenAssumption assumption{.what = std::string(name(cause)),
                                 .at = cause == Cause::kNoMarker ? span.until : span.at};
     const auto gap =
         std::ranges::upper_bound(gaps, assumption.at, {}, [](const Gap& some) { return some.span.until; });
     if (gap != gaps.end() &&
-        hearing.timeline.in_doubt().covers({assumption.at, std::max(assumption.at, gap->span.at)}))
+        context.timeline.in_doubt().covers({assumption.at, std::max(assumption.at, gap->span.at)}))
       assumption.detected_after = std::max(gap->span.at - assumption.at, Nanos{0});
     assumptions.push_back(assumption);
   }
@@ -71,37 +71,37 @@ void note_assumptions(const Hearing& hearing) {
 }
 
 // The last assumption that was broken before the episode, if it may still tell.
-BrokenAssumption* assumption_behind(const Hearing& hearing, const Episode& episode) {
-  std::vector<BrokenAssumption>& assumptions = hearing.findings().assumptions;
+BrokenAssumption* assumption_behind(const CheckContext& context, const Episode& episode) {
+  std::vector<BrokenAssumption>& assumptions = context.findings().assumptions;
   const Nanos at = episode.span.at;
   auto later = std::ranges::upper_bound(assumptions, at, {}, &BrokenAssumption::at);
-  if (later != assumptions.begin() && hearing.timeline.in_doubt().touches({at, at}))
+  if (later != assumptions.begin() && context.timeline.in_doubt().touches({at, at}))
     return &*std::prev(later);
   // The machine's own delay is unknown, so only a wrong reading shows that the floor really was too high.
-  if (!floor_exceeds_delay(hearing.scenario, hearing.guest, at)) return nullptr;
+  if (!floor_exceeds_delay(context.scenario, context.guest, at)) return nullptr;
   return &*assumptions.insert(later, {.what = "declared floor above the injected delay", .at = at});
 }
 
 // How many times the counter froze or jumped between the episode's readings.
-std::size_t disruptions_in(const Hearing& hearing, const Episode& episode) {
-  return hearing.timeline.disruptions().touching({episode.read_before, episode.span.until}).size();
+std::size_t disruptions_in(const CheckContext& context, const Episode& episode) {
+  return context.timeline.disruptions().touching({episode.read_before, episode.span.until}).size();
 }
 
-bool overshoot_is_not_promised(const Hearing& hearing, const Episode& episode) {
+bool overshoot_is_not_promised(const CheckContext& context, const Episode& episode) {
   // The counter carried the clock across zero. Two jumps in one unbounded spell may count as one disruption,
   // so the reader could not tell.
   const auto jumped = [&](const Span& pause) { return pause.until <= episode.span.at; };
-  if (std::ranges::any_of(hearing.timeline.disruptions().touching({episode.read_before, episode.span.at}),
+  if (std::ranges::any_of(context.timeline.disruptions().touching({episode.read_before, episode.span.at}),
                           jumped))
     return true;
   // Four timestamps cannot tell hidden delay from offset, so no clock could know where zero is.
-  return hearing.timeline.hindered(Cause::kNoCleanSample, {episode.span.at, episode.span.at}) ||
-         episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at);
+  return context.timeline.hindered(Cause::kNoCleanSample, {episode.span.at, episode.span.at}) ||
+         episode.worst <= hidden_error_at(context.scenario, context.guest, episode.span.at);
 }
 
 // With it goes the note of which clock the reference is.
-bool has_lost_the_regions_folder(const Hearing& hearing, Nanos at) {
-  return std::ranges::any_of(hearing.scenario.events, [at](const Event& event) {
+bool has_lost_the_regions_folder(const CheckContext& context, Nanos at) {
+  return std::ranges::any_of(context.scenario.events, [at](const Event& event) {
     const auto* const loss = event.as<FileLoss>();
     return loss != nullptr && loss->file != FileLoss::File::kPage &&
            loss->fault == FileLoss::Fault::kRemounted && event.span.at <= at;
@@ -110,7 +110,7 @@ bool has_lost_the_regions_folder(const Hearing& hearing, Nanos at) {
 
 // How far a lost file may put one handle below another. The lower one has stood at worst since the round
 // before SYNCED ended, and the higher one has followed at worst every leap of the counter.
-Nanos longest_fall(const Hearing& hearing, const ReaderLog& log, const Episode& episode) {
+Nanos longest_fall(const CheckContext& context, const ReaderLog& log, const Episode& episode) {
   Nanos since = episode.read_before;
   const auto heed = [&](std::span<const Gap> gaps) {
     for (const Gap& gap : gaps) {
@@ -118,29 +118,29 @@ Nanos longest_fall(const Hearing& hearing, const ReaderLog& log, const Episode& 
         since = std::min({since, gap.last_synced, gap.span.at});
     }
   };
-  heed(gaps_of(hearing));
+  heed(gaps_of(context));
   heed(log.gaps.view());
-  Nanos fall = episode.span.until - since + period_of(hearing.setup());
-  for (const LandedFault& fault : hearing.all.faults) {
-    const Event& event = hearing.scenario.events.at(fault.event);
+  Nanos fall = episode.span.until - since + period_of(context.setup());
+  for (const LandedFault& fault : context.all.faults) {
+    const Event& event = context.scenario.events.at(fault.event);
     const auto* const pause = event.as<Pause>();
-    if (pause != nullptr && event.guests[hearing.guest] && fault.span.at <= episode.span.until)
+    if (pause != nullptr && event.guests[context.guest] && fault.span.at <= episode.span.until)
       fall += std::max(pause->jump, Nanos{0});
   }
   return fall;
 }
 
-bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
-  const Timeline& timeline = hearing.timeline;
+bool is_not_promised(const CheckContext& context, const ReaderLog& log, Check check, const Episode& episode) {
+  const Timeline& timeline = context.timeline;
   if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
   const bool has_fallen = check >= Check::kBelowObserver && check < Check::kUnset;
-  if (has_fallen && episode.worst > longest_fall(hearing, log, episode)) return false;
+  if (has_fallen && episode.worst > longest_fall(context, log, episode)) return false;
   switch (check) {
     case Check::kOvershoot:
-      return overshoot_is_not_promised(hearing, episode);
+      return overshoot_is_not_promised(context, episode);
     case Check::kRate:  // A clock that claims nothing does what its counter does.
     case Check::kStep:
-      return !episode.bounded && episode.readings <= disruptions_in(hearing, episode);
+      return !episode.bounded && episode.readings <= disruptions_in(context, episode);
     case Check::kHolding:  // It needs a marker.
       return timeline.hindered(Cause::kUnvouched, episode.span) ||
              (timeline.hindered(Cause::kClockAhead, episode.span) &&
@@ -150,7 +150,7 @@ bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, 
     case Check::kBelowObserver:
       return timeline.without_witness().touches({episode.epoch_entered, episode.epoch_entered}) ||
              (timeline.after_cuts().covers(episode.span) &&
-              has_lost_the_regions_folder(hearing, episode.span.at));
+              has_lost_the_regions_folder(context, episode.span.at));
     case Check::kPartingBelowObserver:  // On lost files it has only the ceiling to go by.
       return (timeline.without_witness() | timeline.after_losses()).covers(episode.span);
     case Check::kEpochOrder:  // Only the other handle knew what it had read.
@@ -165,46 +165,46 @@ bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, 
   }
 }
 
-void judge_episode(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
-  if (is_not_promised(hearing, log, check, episode)) {
-    std::optional<Nanos>& worst = hearing.findings().excused_overshoot;
+void judge_episode(const CheckContext& context, const ReaderLog& log, Check check, const Episode& episode) {
+  if (is_not_promised(context, log, check, episode)) {
+    std::optional<Nanos>& worst = context.findings().excused_overshoot;
     if (check == Check::kOvershoot)
       worst = std::max(worst.value_or(Nanos{0}), ReaderLog::kOvershootLimit + episode.worst);
-    std::optional<Nanos>& disorder = hearing.findings().disorder_after_loss;
+    std::optional<Nanos>& disorder = context.findings().disorder_after_loss;
     const bool is_disorder = check >= Check::kEpochOrder || check == Check::kBelowObserver;
-    if (is_disorder && !hearing.timeline.of(Cause::kRogue).covers(episode.span))
+    if (is_disorder && !context.timeline.of(Cause::kRogue).covers(episode.span))
       disorder = std::max(disorder.value_or(Nanos{0}), episode.worst);
     return;
   }
   const Charge& charge = kCharges.at(static_cast<std::size_t>(check));
-  hearing.breach(charge.promise, episode.span.at,
+  context.breach(charge.promise, episode.span.at,
                  fmt::format(fmt::runtime(charge.what), spoken(episode.worst)), episode.readings);
-  BrokenAssumption* const assumption = assumption_behind(hearing, episode);
+  BrokenAssumption* const assumption = assumption_behind(context, episode);
   if (assumption == nullptr) return;
-  hearing.verdict.breaches.back().assumption = assumption->what;
+  context.verdict.breaches.back().assumption = assumption->what;
   if (check != Check::kSynced && check != Check::kHoldover) return;
   assumption->wrong_readings += episode.readings;
   assumption->wrong_for = std::max(assumption->wrong_for, episode.span.until - assumption->at);
   assumption->worst_excess = std::max(assumption->worst_excess, episode.worst);
 }
 
-void judge_unvouched(const Hearing& hearing) {
-  const GuestVerdict& findings = hearing.findings();
-  if (hearing.setup().pauses_are_marked) return;
+void judge_unvouched(const CheckContext& context) {
+  const GuestVerdict& findings = context.findings();
+  if (context.setup().pauses_are_marked) return;
   if (findings.bound.count > 0 || findings.worst_holdover_bound > Nanos{0})
-    hearing.breach(Promise::kHoldover, Nanos{0}, "it gave a bound, though nobody vouches for its counter");
+    context.breach(Promise::kHoldover, Nanos{0}, "it gave a bound, though nobody vouches for its counter");
 }
 
 }  // namespace
 
-void judge_readings(const Hearing& hearing) {
-  sum_up(hearing);
-  note_assumptions(hearing);
-  judge_unvouched(hearing);
-  for (const ReaderLog& log : hearing.evidence().readers) {
+void judge_readings(const CheckContext& context) {
+  sum_up(context);
+  note_assumptions(context);
+  judge_unvouched(context);
+  for (const ReaderLog& log : context.evidence().readers) {
     for (std::size_t i = 0; i < kChecks; ++i) {
       for (const Episode& episode : log.episodes.at(i).view())
-        judge_episode(hearing, log, static_cast<Check>(i), episode);
+        judge_episode(context, log, static_cast<Check>(i), episode);
     }
   }
 }

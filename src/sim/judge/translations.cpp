@@ -5,12 +5,12 @@
 
 namespace cotime::sim {
 
-void judge_translations(const Hearing& hearing) {
-  const TranslationLog& log = hearing.evidence().translations;
-  hearing.checked(Promise::kTranslation, log.judged);
+void judge_translations(const CheckContext& context) {
+  const TranslationLog& log = context.evidence().translations;
+  context.checked(Promise::kTranslation, log.judged);
   const auto report = [&](const TranslationLog::Wrong& wrong) {
     if (wrong.count == 0) return false;
-    hearing.breach(Promise::kTranslation, wrong.first,
+    context.breach(Promise::kTranslation, wrong.first,
                    fmt::format("UTC or TAI was outside its bound, or SYNCED past 1 us, by up to {}",
                                spoken(wrong.worst_excess)),
                    wrong.count);
@@ -24,8 +24,8 @@ void judge_translations(const Hearing& hearing) {
                                     .wrong_readings = log.before_the_news.count,
                                     .wrong_for = log.slowest_news,
                                     .worst_excess = log.before_the_news.worst_excess};
-  hearing.verdict.breaches.back().assumption = assumption.what;
-  hearing.findings().assumptions.push_back(assumption);
+  context.verdict.breaches.back().assumption = assumption.what;
+  context.findings().assumptions.push_back(assumption);
 }
 
 }  // namespace cotime::sim

@@ -28,23 +28,23 @@ std::vector<std::string_view> Verdict::known_bugs() const {
 
 Verdict judge(const Scenario& scenario, const Evidence& evidence) {
   Verdict verdict{.guests = std::vector<GuestVerdict>(evidence.guests.size()), .failures = evidence.failures};
-  std::vector<Hearing> hearings;
-  hearings.reserve(evidence.guests.size());
+  std::vector<CheckContext> contexts;
+  contexts.reserve(evidence.guests.size());
   for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest)
-    hearings.push_back({scenario, evidence, guest, Timeline(scenario, evidence, guest), verdict});
-  for (const Hearing& hearing : hearings) {
-    judge_readings(hearing);
-    judge_availability(hearing);
-    judge_round_rate(hearing);
-    judge_calibration(hearing);
-    judge_firings(hearing);
-    judge_translations(hearing);
+    contexts.push_back({scenario, evidence, guest, Timeline(scenario, evidence, guest), verdict});
+  for (const CheckContext& context : contexts) {
+    judge_readings(context);
+    judge_availability(context);
+    judge_round_rate(context);
+    judge_calibration(context);
+    judge_firings(context);
+    judge_translations(context);
   }
   judge_calibration_owners(evidence, verdict);
   judge_round_spread(scenario, evidence, verdict);
-  verdict.skews = skews_of(hearings);
+  verdict.skews = skews_of(contexts);
   for (std::size_t i = 0; i < kMaxFireThreads; ++i)
-    verdict.firing_pairs.at(i) = firing_pairs_of(hearings, i + 1);
+    verdict.firing_pairs.at(i) = firing_pairs_of(contexts, i + 1);
   std::ranges::stable_sort(verdict.breaches, {}, &Breach::at);
   return verdict;
 }

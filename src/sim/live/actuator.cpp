@@ -31,7 +31,7 @@ class Actuator {
       : setting_(setting), guest_(guest), clock_(open_clock(setting, guest)) {
     const std::int64_t period = setting.scenario.guests[guest].firing_period().count();
     cotime_cycle* cycle = nullptr;
-    if (const int failure = cotime_cycle_open(clock_.get(), period, ns(setting.board.start) % period,
+    if (const int failure = cotime_cycle_open(clock_.get(), period, ns(setting.shared.start) % period,
                                               Firing::kTolerance.count(), Firing::kMaxError.count(), &cycle))
       throw std::system_error(-failure, std::generic_category(), "cannot open a cycle");
     cycle_.reset(cycle);
@@ -45,7 +45,7 @@ class Actuator {
         setting_.scenario.guests[guest_].firing_period() >= std::chrono::milliseconds{1})
       take_real_time_priority();
     const Vcpu vcpu(setting_, guest_, thread);
-    while (setting_.board.now() < setting_.scenario.length) {
+    while (setting_.shared.now() < setting_.scenario.length) {
       cotime_tick tick{};
       const int outcome = cotime_cycle_wait(cycle_.get(), &tick);
       if (outcome >= 0) fire(thread, static_cast<Firing::Outcome>(outcome), tick);
@@ -55,20 +55,20 @@ class Actuator {
 
  private:
   void fire(std::size_t thread, Firing::Outcome outcome, const cotime_tick& tick) {
-    const Nanos returned = setting_.board.now();
+    const Nanos returned = setting_.shared.now();
     // Until the clock can first be trusted, an axis is not moving.
     if (outcome != Firing::Outcome::kUntrusted) started_ = true;
     if (!started_) return;
-    GuestBoard& board = setting_.board.guest(guest_);
-    Firing firing{.deadline = host_time(tick.deadline_ns) - setting_.board.start,
-                  .woke = host_time(tick.woke.time_ns) - setting_.board.start,
+    GuestSharedState& shared = setting_.shared.guest(guest_);
+    Firing firing{.deadline = host_time(tick.deadline_ns) - setting_.shared.start,
+                  .woke = host_time(tick.woke.time_ns) - setting_.shared.start,
                   .outcome = outcome,
                   .bound = std::min(Nanos{tick.woke.error_ns}, Firing::kMaxError),
                   .returned = returned,
-                  .turn = board.ticks_given++,
+                  .turn = shared.ticks_given++,
                   .overlapped = holders_++ > 0};
     measure_clock_error(clock_.get(), tick.woke, firing);
-    board.firings.at(thread).push(firing);
+    shared.firings.at(thread).push(firing);
     --holders_;
   }
 

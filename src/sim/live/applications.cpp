@@ -86,11 +86,11 @@ platform::Mapping map_logs(const Setting& setting, std::size_t guest) {
 void run_applications(const Setting& setting, std::size_t guest) {
   const auto file = map_logs(setting, guest);
   const std::span logs(&file.as<ReaderLog>(), reader_count(setting, guest));
-  GuestBoard& board = setting.board.guest(guest);
-  if (!board.logs_begun) {
-    for (ReaderLog& log : logs) std::construct_at(&log, setting.board.start, setting.scenario.length);
+  GuestSharedState& shared = setting.shared.guest(guest);
+  if (!shared.logs_begun) {
+    for (ReaderLog& log : logs) std::construct_at(&log, setting.shared.start, setting.scenario.length);
     if (logs.size() > 1) logs.front().confined = loses_files(setting.scenario, guest);
-    board.logs_begun = true;
+    shared.logs_begun = true;
   }
 
   std::vector<pid_t> readers;
@@ -118,9 +118,9 @@ void run_applications(const Setting& setting, std::size_t guest) {
 
   int status = 0;
   for (pid_t ended = 0; (ended = ::wait(&status)) > 0;) {
-    if (board.ending) continue;
-    if (ended == app) board.app_wait_status = status;
-    if (status != 0 && std::ranges::count(readers, ended) > 0) board.reader_wait_status = status;
+    if (shared.ending) continue;
+    if (ended == app) shared.app_wait_status = status;
+    if (status != 0 && std::ranges::count(readers, ended) > 0) shared.reader_wait_status = status;
   }
 }
 
@@ -140,7 +140,7 @@ void make_reader_logs(const Setting& setting, std::size_t guest) {
 }
 
 std::vector<ReaderLog> reader_logs(const Setting& setting, std::size_t guest) {
-  if (!setting.board.guest(guest).logs_begun) return {};
+  if (!setting.shared.guest(guest).logs_begun) return {};
   const auto file = map_logs(setting, guest);
   const std::span logs(&file.as<ReaderLog>(), reader_count(setting, guest));
   return {logs.begin(), logs.end()};
@@ -149,7 +149,7 @@ std::vector<ReaderLog> reader_logs(const Setting& setting, std::size_t guest) {
 std::vector<std::string> guest_environment(const Setting& setting, std::size_t guest) {
   return {"COTIME_CLOCK=" + Workspace::clock(setting.workspace.guest(guest)).string(),
           "COTIME_SIM_GUEST=" + std::to_string(guest),
-          "COTIME_SIM_START_NS=" + std::to_string(ns(setting.board.start))};
+          "COTIME_SIM_START_NS=" + std::to_string(ns(setting.shared.start))};
 }
 
 }  // namespace cotime::sim

@@ -41,7 +41,7 @@ void CalibrationCalls::start(const std::string& verb, std::optional<Nanos> launc
   const auto answer = setting_.workspace.guest(guest_) / ("answer-" + std::to_string(started_++));
   pending_.push_back(
       {.saves = verb == "save",
-       .called = setting_.board.now(),
+       .called = setting_.shared.now(),
        .launched = launched,
        .answer = answer,
        .tool = Child::launch({.command = {setting_.programs.tool, "calibration", verb, "--json"},
@@ -53,7 +53,7 @@ void CalibrationCalls::collect(std::vector<CalibrationCall>& calls) {
   for (Pending& call : pending_) {
     const auto status = call.tool.reap();
     if (!status) continue;
-    const Span span{call.called, setting_.board.now()};
+    const Span span{call.called, setting_.shared.now()};
     if (*status == 0) {
       const auto record = nlohmann::json::parse(std::ifstream(call.answer));
       calls.push_back(call_from(call.saves ? Kind::kSaved : Kind::kShown, span, record));

@@ -79,9 +79,9 @@ void state_rate(const platform::Mapping& region, records::Launch launch, const V
 GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
     : setting_(setting),
       number_(number),
-      board_(setting.board.guest(number)),
+      shared_(setting.shared.guest(number)),
       counter_(setting.workspace.guest(number), Oscillator::of_guest_unpaused(setting.scenario, number),
-               setting.board, setting.scenario.length),
+               setting.shared, setting.scenario.length),
       agent_(fmt::format("the agent of guest {}", number), agent_launch(setting, number).log,
              [this] { return start_agent(); }) {
   std::filesystem::create_directories(Workspace::disk(setting.workspace.guest(number)));
@@ -91,7 +91,7 @@ GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
   // The simulator's one thread is too slow to fork for each guest of a crowd, and it grows as it records.
   const bool grouped = setting.scenario.has_scheduling_groups();
   if (!grouped && !setting.scenario.has_a_crowd() && !is_ever_killed(setting.scenario, number)) return;
-  group_.emplace(grouped ? setting.placement.guest_cores(number) : std::vector<int>{}, board_.understudies,
+  group_.emplace(grouped ? setting.placement.guest_cores(number) : std::vector<int>{}, shared_.spares,
                  SchedulingGroup::Roles{[&] { become(agent_launch(setting, number)); },
                                         [&] { run_applications(setting, number); }});
 }
@@ -154,7 +154,7 @@ void GuestMachine::power_off() {
 void GuestMachine::end_pause(const Pause& pause) {
   if (pause.step_ppm != 0) counter_.step_frequency(pause.step_ppm);
   if (holds.frozen == 0 && frozen_at_) {
-    board_.frozen_for = board_.frozen_for.load() + (counter_.now() - *frozen_at_);
+    shared_.frozen_for = shared_.frozen_for.load() + (counter_.now() - *frozen_at_);
     counter_.set(*std::exchange(frozen_at_, std::nullopt));
   }
   counter_.add(pause.jump);
@@ -164,13 +164,13 @@ void GuestMachine::end_pause(const Pause& pause) {
 
 void GuestMachine::restore_applications() {
   if (holds.paused > 0 || !std::exchange(paused_, false)) return;
-  board_.bell.arm();
+  shared_.bell.arm();
   applications_.resume();
 }
 
 bool GuestMachine::awaits_first_read() const {
   return agent_.launched() && !agent_.running() && holds.paused == 0 && holds.agent_hung == 0 &&
-         reader_count(setting_, number_) > 0 && !board_.bell.answered();
+         reader_count(setting_, number_) > 0 && !shared_.bell.answered();
 }
 
 void GuestMachine::restore_agent() {
@@ -246,22 +246,22 @@ void GuestMachine::power_on() {
   std::filesystem::create_directories(memory);
   counter_.set(counter_at_boot(setting_.scenario, number_, boots_++));
   counter_.count_boot();
-  board_.maxima.clear();
+  shared_.maxima.clear();
   on_ = booting_ = true;
   vouch();
 }
 
 void GuestMachine::boot() {
-  if (!first_boot_) first_boot_ = setting_.board.now();
+  if (!first_boot_) first_boot_ = setting_.shared.now();
   applications_ = group_ ? group_->start(kApplications, is_ever_killed(setting_.scenario, number_))
                          : Child::fork("cotime-apps", [&] { run_applications(setting_, number_); });
-  board_.applications = applications_.pid();
+  shared_.applications = applications_.pid();
 }
 
 void GuestMachine::kill_applications() {
-  board_.applications = 0;
+  shared_.applications = 0;
   applications_.doom(dying_);
-  board_.last_status = clock::Status::kUnsynced;
+  shared_.last_status = clock::Status::kUnsynced;
   on_ = paused_ = false;
   frozen_at_.reset();
   regions_.clear();
@@ -275,14 +275,14 @@ void GuestMachine::look_for_failures(Nanos now, std::vector<std::string>& failur
     if (!paused_) applications_.resume();
   }
   const std::optional<int> root_status = applications_.reap();
-  if (root_status) board_.applications = 0;
-  for (const int status : {root_status.value_or(0), board_.reader_wait_status.exchange(0)}) {
+  if (root_status) shared_.applications = 0;
+  for (const int status : {root_status.value_or(0), shared_.reader_wait_status.exchange(0)}) {
     if (status == 0) continue;
     failures.push_back(fmt::format("a reader of guest {} {} at {:.2f} s", number_, describe_ending(status),
                                    in_seconds(now)));
   }
 
-  const int status = board_.app_wait_status.exchange(0);
+  const int status = shared_.app_wait_status.exchange(0);
   if (status == 0) return;
   const auto what =
       fmt::format("--app {} in guest {} at {:.2f} s", describe_ending(status), number_, in_seconds(now));
@@ -295,7 +295,7 @@ void GuestMachine::look_for_failures(Nanos now, std::vector<std::string>& failur
 }
 
 void GuestMachine::terminate_applications() {
-  board_.ending = true;
+  shared_.ending = true;
   signal_all(descendants_of(applications_.pid()), SIGTERM);
 }
 
@@ -308,6 +308,6 @@ void GuestMachine::shut_down(GuestEvidence& evidence) {
   evidence.readers = reader_logs(setting_, number_);
 }
 
-bool GuestMachine::synced() const { return !paused_ && board_.last_status == clock::Status::kSynced; }
+bool GuestMachine::synced() const { return !paused_ && shared_.last_status == clock::Status::kSynced; }
 
 }  // namespace cotime::sim

@@ -82,7 +82,7 @@ class GuestMachine {
 
   const Setting& setting_;
   std::size_t number_;
-  GuestBoard& board_;
+  GuestSharedState& shared_;
   VirtualCounter counter_;
   std::optional<SchedulingGroup> group_;
   Supervised agent_;

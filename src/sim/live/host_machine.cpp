@@ -21,7 +21,7 @@ constexpr Nanos kTimeToRefuse = std::chrono::seconds{2};
 std::optional<VirtualCounter> counter_if_steered(const Setting& setting) {
   const auto steers = [](const Event& event) { return event.as<Reference>() != nullptr; };
   if (std::ranges::none_of(setting.scenario.events, steers)) return std::nullopt;
-  return VirtualCounter(setting.workspace.host(), Oscillator::of_host(setting.scenario), setting.board,
+  return VirtualCounter(setting.workspace.host(), Oscillator::of_host(setting.scenario), setting.shared,
                         setting.scenario.length);
 }
 
@@ -90,7 +90,7 @@ void HostMachine::strike() {
     // With the first daemon dead, the second may rightly take over. It never races a first that is starting.
     const auto lock = regions::daemon_lock_path(setting_.workspace.regions());
     const bool owned = regions::owner_of_entry(lock).has_value();
-    rival_must_end_by_ = owned ? std::optional{setting_.board.now() + kTimeToRefuse} : std::nullopt;
+    rival_must_end_by_ = owned ? std::optional{setting_.shared.now() + kTimeToRefuse} : std::nullopt;
     if (owned || holds.killed > 0) rival_ = Child::launch(launch_of("second-host"));
   }
 }
@@ -130,7 +130,7 @@ void HostMachine::look_for_failures(Nanos now, std::vector<std::string>& failure
 void HostMachine::await_refusal(std::vector<std::string>& failures) {
   while (rival_.started() && rival_must_end_by_) {
     std::this_thread::sleep_for(std::chrono::microseconds{100});
-    look_for_failures(setting_.board.now(), failures);
+    look_for_failures(setting_.shared.now(), failures);
   }
 }
 

@@ -7,7 +7,7 @@
 #include <regex>
 #include <thread>
 
-#include "sim/live/conductor.h"
+#include "sim/live/fault_scheduler.h"
 #include "sim/live/janitor.h"
 #include "sim/live/mapped_file.h"
 #include "sim/live/progress.h"
@@ -31,36 +31,36 @@ void prepare_logs(const std::filesystem::path& logs) {
   }
 }
 
-void begin_second_zero(Board& board, Cast& cast) {
-  for (const auto& guest : cast.guests) guest.machine.await_readiness();
+void begin_second_zero(SharedState& shared, Machines& machines) {
+  for (const auto& guest : machines.guests) guest.machine.await_readiness();
   const std::uint64_t ticks = platform::ordered_ticks();
-  board.start = true_now();
-  cast.host.begin(ticks);
-  for (auto& guest : cast.guests) guest.machine.begin(ticks);
-  board.begun.ring();
+  shared.start = true_now();
+  machines.host.begin(ticks);
+  for (auto& guest : machines.guests) guest.machine.begin(ticks);
+  shared.begun.ring();
 }
 
-void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& throttles,
+void play(const Setting& setting, Machines& machines, FaultScheduler& fault_scheduler, Throttles& throttles,
           Recorder& recorder) {
   Progress progress(setting.scenario);
   setting.placement.keep_time(Placement::Duty::kWatching);
-  begin_second_zero(setting.board, cast);
+  begin_second_zero(setting.shared, machines);
   for (Nanos next_poll = Recorder::kPeriod;;) {
     throw_if_interrupted();
     const Nanos next_throttle = throttles.act();
-    const Nanos now = setting.board.now();
-    const Nanos cue = conductor.next_cue();
+    const Nanos now = setting.shared.now();
+    const Nanos cue = fault_scheduler.next_cue();
     if (now >= next_poll) {
       recorder.poll();
       const auto synced =
-          std::ranges::count_if(cast.guests, [](const auto& guest) { return guest.machine.synced(); });
+          std::ranges::count_if(machines.guests, [](const auto& guest) { return guest.machine.synced(); });
       progress.show(now, static_cast<std::size_t>(synced));
-      next_poll = setting.board.now() + Recorder::kPeriod;
+      next_poll = setting.shared.now() + Recorder::kPeriod;
     } else if (now < cue) {
       std::this_thread::sleep_for(std::min({cue, next_poll, next_throttle}) - now);
     } else if (cue < setting.scenario.length) {
       setting.placement.keep_time(Placement::Duty::kActing);
-      conductor.act();
+      fault_scheduler.act();
       setting.placement.keep_time(Placement::Duty::kWatching);
     } else {
       break;
@@ -73,11 +73,11 @@ void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& t
 }
 
 // The clocks keep running meanwhile, for an application that reads as it ends.
-void end_applications(const Setting& setting, Cast& cast, Recorder& recorder) {
-  for (auto& guest : cast.guests) guest.machine.terminate_applications();
-  const Nanos give_up = setting.board.now() + kWaitAfterSigterm;
-  for (const auto& guest : cast.guests) {
-    while (!guest.machine.applications_ended() && setting.board.now() < give_up) {
+void end_applications(const Setting& setting, Machines& machines, Recorder& recorder) {
+  for (auto& guest : machines.guests) guest.machine.terminate_applications();
+  const Nanos give_up = setting.shared.now() + kWaitAfterSigterm;
+  for (const auto& guest : machines.guests) {
+    while (!guest.machine.applications_ended() && setting.shared.now() < give_up) {
       throw_if_interrupted();
       std::this_thread::sleep_for(5ms);
       recorder.drain();
@@ -96,25 +96,26 @@ Evidence run_live(const Scenario& scenario, const LiveOptions& options,
     std::filesystem::permissions(workspace, std::filesystem::perms::others_exec,
                                  std::filesystem::perm_options::add);
   const Placement placement(scenario);
-  const auto board_file = make_mapped_file(folders.board(), {}, Board::size_for(scenario.guests.size()));
-  auto& board = board_file.as<Board>();
-  board.seed = scenario.seed;
-  board.tick_scale = measure_tick_scale();
-  board.senders_have_core = placement.senders_core().has_value();
+  const auto shared_file =
+      make_mapped_file(folders.shared_state(), {}, SharedState::size_for(scenario.guests.size()));
+  auto& shared = shared_file.as<SharedState>();
+  shared.seed = scenario.seed;
+  shared.tick_scale = measure_tick_scale();
+  shared.senders_have_core = placement.senders_core().has_value();
   platform::create_whole(folders.scenario(), scenario.text, scenario.text.size(), 0600);
 
-  const Setting setting{scenario, options, Programs::beside_this_one(), folders, board, placement};
+  const Setting setting{scenario, options, Programs::beside_this_one(), folders, shared, placement};
   prepare_logs(setting.logs());
-  Cast cast(setting);
+  Machines machines(setting);
   Evidence evidence;
-  Recorder recorder(setting, cast, evidence);
-  Conductor conductor(setting, cast, evidence);
-  Throttles throttles(setting, cast, evidence);
+  Recorder recorder(setting, machines, evidence);
+  FaultScheduler fault_scheduler(setting, machines, evidence);
+  Throttles throttles(setting, machines, evidence);
 
-  play(setting, cast, conductor, throttles, recorder);
-  evidence.overrun = board.now() - scenario.length;
-  conductor.finish();
-  end_applications(setting, cast, recorder);
+  play(setting, machines, fault_scheduler, throttles, recorder);
+  evidence.overrun = shared.now() - scenario.length;
+  fault_scheduler.finish();
+  end_applications(setting, machines, recorder);
   recorder.ask_last_questions();
   recorder.shut_down();
   ::umask(users_mask);

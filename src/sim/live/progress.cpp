@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "sim/injector/board.h"
+#include "sim/injector/shared_state.h"
 
 namespace cotime::sim {
 namespace {

@@ -58,8 +58,8 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
                 std::size_t readers, double reads_per_s) {
   constexpr std::int64_t kReadsAtBell = 200;     // Enough for the readers, who all wake, to overlap.
   constexpr std::int64_t kReadsForPromise = 16;  // The rest follow closely, which a small step back needs.
-  GuestBoard& board = setting.board.guest(guest);
-  Random random(setting.scenario.seed, {kMachineStream, setting.board.next_stream()});
+  GuestSharedState& shared = setting.shared.guest(guest);
+  Random random(setting.scenario.seed, {kMachineStream, setting.shared.next_stream()});
   const Nanos mean_gap = gap_between_batches(setting) * static_cast<std::int64_t>(readers);
   const double rate = reads_per_s / static_cast<double>(readers);
 
@@ -67,17 +67,17 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
     return (scale == clock::Scale::kTai ? cotime_to_tai : cotime_to_utc)(clock, &reading, &result);
   };
   TranslationProbe probe(setting.scenario,
-                         {setting.board.start, [&] { return setting.board.now(); }, translate},
-                         board.translations[board.readers_started++ % board.translations.size()]);
-  SharedMaxima::View maxima(board.maxima, log.confined);
+                         {setting.shared.start, [&] { return setting.shared.now(); }, translate},
+                         shared.translations[shared.readers_started++ % shared.translations.size()]);
+  SharedMaxima::View maxima(shared.maxima, log.confined);
   log.begin();
-  std::uint32_t heard = board.bell.rings();
+  std::uint32_t heard = shared.bell.rings();
   double owed = 1;
-  Nanos last = setting.board.now();
-  for (Nanos now = last; now < setting.scenario.length; now = setting.board.now()) {
+  Nanos last = setting.shared.now();
+  for (Nanos now = last; now < setting.scenario.length; now = setting.shared.now()) {
     // What was missed during a pause is not made up.
     owed += rate * in_seconds(std::min(now - std::exchange(last, now), mean_gap * 4));
-    const std::uint32_t rings = board.bell.rings();
+    const std::uint32_t rings = shared.bell.rings();
     const bool rung = std::exchange(heard, rings) != rings;
     // However few reads were asked for, the judge needs one in each batch to date a recovery.
     const auto count = std::max(static_cast<std::int64_t>(owed), rung ? kReadsAtBell : 1);
@@ -85,12 +85,12 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
       const clock::Status status =
           read_once(clock, maxima, log, probe, i % kReadsForPromise == 0, setting.scenario.marks_region());
       if (i > 0) continue;
-      board.bell.answer(heard);
-      board.last_status.store(status, std::memory_order_relaxed);
+      shared.bell.answer(heard);
+      shared.last_status.store(status, std::memory_order_relaxed);
     }
     owed = std::max(0.0, owed - static_cast<double>(count));
     // At random, so that batches meet every phase of the agent's period, and each other.
-    board.bell.wait(heard, std::chrono::round<Nanos>(mean_gap * random.within({0.5, 1.5})));
+    shared.bell.wait(heard, std::chrono::round<Nanos>(mean_gap * random.within({0.5, 1.5})));
   }
 }
 

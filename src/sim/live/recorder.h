@@ -4,20 +4,20 @@
 #include <vector>
 
 #include "sim/judge/evidence.h"
-#include "sim/live/cast.h"
+#include "sim/live/machines.h"
 
 namespace cotime::sim {
 
 class Recorder {
  public:
-  // Often enough for the tapes, and to date the answer to a save.
+  // Often enough for the ring buffers, and to date the answer to a save.
   static constexpr Nanos kPeriod = std::chrono::milliseconds{50};
 
-  Recorder(const Setting& setting, Cast& cast, Evidence& evidence);
+  Recorder(const Setting& setting, Machines& machines, Evidence& evidence);
 
   void poll();
 
-  // Only empties the tapes, which fill for as long as the agents run.
+  // Only empties the ring buffers, which fill for as long as the agents run.
   void drain();
 
   // Asks each running agent for its calibration once more, and waits a while for the answers.
@@ -37,7 +37,7 @@ class Recorder {
   void collect(std::size_t guest);
 
   const Setting& setting_;
-  Cast& cast_;
+  Machines& machines_;
   Evidence& evidence_;
   bool saves_;
   bool past_half_time_ = false;

@@ -18,7 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kPollGap = 500us;
 
-// To an understudy, its cue. To the leader, the call for another; these queue, and carry the role.
+// To a spare process, the signal to start. To the leader, the call for another; these queue, and carry the
+// role.
 int cue() { return SIGRTMIN; }
 
 sigset_t only_cue() {
@@ -38,9 +39,9 @@ std::size_t await_cue() {
 
 // The new process's id, or -1. It is a child of the simulator, as the caller is. The C library still takes
 // its first thread for the caller, so that thread must not be named by pthread_self().
-pid_t train_understudy(pid_t simulator, const std::function<void()>& role) {
-  const auto understudy = static_cast<pid_t>(::syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0L, 0L, 0L, 0L));
-  if (understudy != 0) return understudy;
+pid_t fork_spare(pid_t simulator, const std::function<void()>& role) {
+  const auto spare = static_cast<pid_t>(::syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0L, 0L, 0L, 0L));
+  if (spare != 0) return spare;
   become_child_of(simulator);
   await_cue();
   const sigset_t set = only_cue();
@@ -50,9 +51,8 @@ pid_t train_understudy(pid_t simulator, const std::function<void()>& role) {
 
 }  // namespace
 
-SchedulingGroup::SchedulingGroup(const std::vector<int>& cores, Understudies& understudies,
-                                 const Roles& roles)
-    : understudies_(understudies) {
+SchedulingGroup::SchedulingGroup(const std::vector<int>& cores, Spares& spares, const Roles& roles)
+    : spares_(spares) {
   const pid_t simulator = ::getpid();
   leader_ = Child::fork("cotime-group", [&] {
     if (!cores.empty()) become_group(cores);
@@ -60,17 +60,17 @@ SchedulingGroup::SchedulingGroup(const std::vector<int>& cores, Understudies& un
     ::sigprocmask(SIG_BLOCK, &set, nullptr);
     for (std::size_t made = 0;; ++made) {
       const std::size_t role = made < kRoles ? made : await_cue();
-      understudies.at(role) = train_understudy(simulator, roles.at(role));
+      spares.at(role) = fork_spare(simulator, roles.at(role));
     }
   });
 }
 
 void SchedulingGroup::await(std::size_t role) const {
-  while (understudies_.at(role) == 0) {
+  while (spares_.at(role) == 0) {
     throw_if_interrupted();
     std::this_thread::sleep_for(kPollGap);
   }
-  if (understudies_.at(role) < 0) throw std::runtime_error("cannot start a process");
+  if (spares_.at(role) < 0) throw std::runtime_error("cannot start a process");
 }
 
 void SchedulingGroup::await_readiness() const {
@@ -79,7 +79,7 @@ void SchedulingGroup::await_readiness() const {
 
 Child SchedulingGroup::start(std::size_t role, bool may_return) {
   await(role);
-  Child child{understudies_.at(role).exchange(0)};
+  Child child{spares_.at(role).exchange(0)};
   child.signal(cue());
   if (may_return) ::sigqueue(leader_.pid(), cue(), {.sival_int = static_cast<int>(role)});
   return child;

@@ -1,8 +1,8 @@
 // A guest's scheduling group, as a VM's cgroup is one, made without privilege.
 //
 // The kernel gives each session a group of equal weight. A process can only be born into a session, and one
-// that is born on a busy core is slow to start. So the session's leader keeps an understudy ready for each
-// role. It is the simulator's own child, and it waits for its cue.
+// that is born on a busy core is slow to start. So the session's leader keeps a spare process ready for each
+// role. It is the simulator's own child, and it waits for the signal to start.
 #pragma once
 
 #include <array>
@@ -18,22 +18,22 @@ class SchedulingGroup {
  public:
   static constexpr std::size_t kRoles = 2;
   using Roles = std::array<std::function<void()>, kRoles>;
-  using Understudies = std::array<std::atomic<pid_t>, kRoles>;  // Zero until one is ready.
+  using Spares = std::array<std::atomic<pid_t>, kRoles>;  // Zero until one is ready.
 
-  // `understudies` must be in shared memory. The roles see the rest of the caller's memory as it is now.
+  // `spares` must be in shared memory. The roles see the rest of the caller's memory as it is now.
   // With no `cores`, they stay in the caller's group.
-  SchedulingGroup(const std::vector<int>& cores, Understudies& understudies, const Roles& roles);
+  SchedulingGroup(const std::vector<int>& cores, Spares& spares, const Roles& roles);
 
   void await_readiness() const;
 
   // Starts a process in the group, and does not wait for it to run. Unless it `may_return`, that is the
-  // role's last start, and the group is spared the making of another understudy.
+  // role's last start, and the group is spared the making of another spare.
   [[nodiscard]] Child start(std::size_t role, bool may_return);
 
  private:
   void await(std::size_t role) const;
 
-  Understudies& understudies_;
+  Spares& spares_;
   Child leader_;
 };
 

@@ -28,17 +28,17 @@ class Sender {
  public:
   Sender(const Setting& setting, std::size_t guest)
       : setting_(setting),
-        hits_(setting.board.guest(guest).sender_hits),
-        draws_(setting.scenario, guest, setting.board.next_stream(), hits_),
-        random_(setting.scenario.seed, {kMachineStream, setting.board.next_stream()}),
-        traffic_(setting.board),
+        hits_(setting.shared.guest(guest).sender_hits),
+        draws_(setting.scenario, guest, setting.shared.next_stream(), hits_),
+        random_(setting.scenario.seed, {kMachineStream, setting.shared.next_stream()}),
+        traffic_(setting.shared),
         ring_(regions::ring_path(setting.workspace.regions())),
         own_(regions::guest_path(setting.workspace.regions(), std::to_string(guest))) {}
 
   void take_turn(std::size_t event) {
     auto* const ring = ring_.current<RingRegion>();
     auto* const own = own_.current<GuestRegion>();
-    const Nanos until = setting_.board.now() + kTurn;
+    const Nanos until = setting_.shared.now() + kTurn;
     const auto* const rogue = setting_.scenario.events[event].as<Rogue>();
     if (ring == nullptr || own == nullptr) {
       std::this_thread::sleep_for(kTurn);
@@ -47,7 +47,7 @@ class Sender {
     } else if (rogue->does == Rogue::Does::kFlood) {
       hits_[event] += flood(*ring, *own, until);
     } else if (rogue->does == Rogue::Does::kScribble) {
-      for (; setting_.board.now() < until; ++hits_[event]) {
+      for (; setting_.shared.now() < until; ++hits_[event]) {
         scribble(*ring);
         scribble(*own);
       }
@@ -60,10 +60,10 @@ class Sender {
 
  private:
   void fill(RingRegion& ring, Nanos until) {
-    const Nanos now = setting_.board.now();
+    const Nanos now = setting_.shared.now();
     const Nanos wait = draws_.ring_backlog(now);
     std::uint64_t messages = 0;
-    while (setting_.board.now() < until) messages += traffic_.keep_up(ring, wait);
+    while (setting_.shared.now() < until) messages += traffic_.keep_up(ring, wait);
     count_traffic(setting_.scenario, now, messages, hits_);
   }
 
@@ -73,7 +73,7 @@ class Sender {
     const ptp::Association association{{host.guest_id, static_cast<std::uint16_t>(host.port)},
                                        host.timescale};
     std::uint64_t messages = 0;
-    for (; setting_.board.now() < until; messages += 2) {
+    for (; setting_.shared.now() < until; messages += 2) {
       const ptp::Exchange exchange(association, Path::kRing, static_cast<std::uint16_t>(messages), random_());
       const auto request = transport::EventPacket::of(exchange.request());
       ring.slot(ring.claim()).write(request);
@@ -110,7 +110,7 @@ void send_as_scheduled(const Setting& setting, std::size_t guest) {
   platform::survive_lost_pages();
   Sender sender(setting, guest);
   for (;;) {
-    const Nanos now = setting.board.now();
+    const Nanos now = setting.shared.now();
     Nanos next = Nanos::max();
     for (std::size_t i = 0; i < setting.scenario.events.size(); ++i) {
       const Event& event = setting.scenario.events[i];
@@ -121,7 +121,7 @@ void send_as_scheduled(const Setting& setting, std::size_t guest) {
       if (span->contains(now)) sender.take_turn(i);
     }
     if (next == Nanos::max()) return;
-    std::this_thread::sleep_for(next - setting.board.now());
+    std::this_thread::sleep_for(next - setting.shared.now());
   }
 }
 

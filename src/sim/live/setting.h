@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "sim/injector/board.h"
+#include "sim/injector/shared_state.h"
 #include "sim/injector/workspace.h"
 #include "sim/live/placement.h"
 #include "sim/scenario/scenario.h"
@@ -35,7 +35,7 @@ struct Setting {
   const LiveOptions& options;
   Programs programs;
   Workspace workspace;
-  Board& board;
+  SharedState& shared;
   const Placement& placement;
 
   [[nodiscard]] std::filesystem::path logs() const { return options.out / "logs"; }

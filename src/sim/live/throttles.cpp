@@ -18,8 +18,8 @@ constexpr Nanos kLeastPeriod = 20ms;
 
 }  // namespace
 
-Throttles::Throttles(const Setting& setting, Cast& cast, Evidence& evidence)
-    : setting_(setting), cast_(cast), evidence_(evidence) {
+Throttles::Throttles(const Setting& setting, Machines& machines, Evidence& evidence)
+    : setting_(setting), machines_(machines), evidence_(evidence) {
   for (std::size_t index = 0; index < setting.scenario.events.size(); ++index) {
     const Event& event = setting.scenario.events[index];
     if (const auto* const gaps = event.as<Gaps>(); gaps != nullptr && event.takes_cpu())
@@ -38,7 +38,7 @@ Throttles::Throttles(const Setting& setting, Cast& cast, Evidence& evidence)
 void Throttles::add(std::size_t index, Process process, const std::optional<Gaps>& gaps) {
   const Event& event = setting_.scenario.events[index];
   const bool host = process == Process::kHost;
-  for (std::size_t guest = 0; guest < (host ? 1 : cast_.guests.size()); ++guest) {
+  for (std::size_t guest = 0; guest < (host ? 1 : machines_.guests.size()); ++guest) {
     if (!event.guests[guest]) continue;
     Throttle& throttle = throttles_.emplace_back(index, process, guest);
     if (!gaps) continue;
@@ -48,7 +48,7 @@ void Throttles::add(std::size_t index, Process process, const std::optional<Gaps
 }
 
 Nanos Throttles::act() {
-  const Nanos now = setting_.board.now();
+  const Nanos now = setting_.shared.now();
   Nanos next = Nanos::max();
   for (Throttle& throttle : throttles_) {
     if (throttle.due <= now) throttle.draws ? follow_gaps(throttle, now) : follow_quota(throttle, now);
@@ -83,8 +83,8 @@ void Throttles::follow_quota(Throttle& throttle, Nanos now) {
   }
   const Quota& quota = *event.as<Quota>();
   const auto allowed = std::chrono::round<Nanos>(quota.period * quota.share);
-  const Nanos used = throttle.process == Process::kHost ? cast_.host.cpu_time()
-                                                        : cast_.guests[throttle.guest].machine.cpu_time();
+  const Nanos used = throttle.process == Process::kHost ? machines_.host.cpu_time()
+                                                        : machines_.guests[throttle.guest].machine.cpu_time();
   if (!throttle.span || throttle.span->until <= now) {
     throttle.paid = throttle.span ? std::clamp(throttle.paid + allowed, used - kMostOverdrawn, used) : used;
     throttle.span = {now, std::min(now + quota.period, occurrence->until)};
@@ -102,9 +102,9 @@ void Throttles::withhold(Throttle& throttle, bool withholding) {
   const int change = int{withholding} - int{before};
   if (change > 0) ++evidence_.hits[throttle.event];
   if (throttle.process == Process::kHost) {
-    cast_.host.withhold_cpu(change);
+    machines_.host.withhold_cpu(change);
   } else {
-    cast_.guests[throttle.guest].machine.withhold_cpu(throttle.process, change);
+    machines_.guests[throttle.guest].machine.withhold_cpu(throttle.process, change);
   }
 }
 

@@ -5,14 +5,14 @@
 #include <optional>
 #include <vector>
 
-#include "sim/live/cast.h"
+#include "sim/live/machines.h"
 #include "sim/scenario/gap_draws.h"
 
 namespace cotime::sim {
 
 class Throttles {
  public:
-  Throttles(const Setting& setting, Cast& cast, Evidence& evidence);
+  Throttles(const Setting& setting, Machines& machines, Evidence& evidence);
 
   // Does what is due, and returns when it next has something to do.
   [[nodiscard]] Nanos act();
@@ -39,7 +39,7 @@ class Throttles {
   void withhold(Throttle& throttle, bool withholding);
 
   const Setting& setting_;
-  Cast& cast_;
+  Machines& machines_;
   Evidence& evidence_;
   std::vector<Throttle> throttles_;
 };

@@ -9,7 +9,7 @@
 
 namespace cotime::sim {
 
-Vcpu::Vcpu(const Setting& setting, std::size_t guest, std::size_t number) : board_(setting.board) {
+Vcpu::Vcpu(const Setting& setting, std::size_t guest, std::size_t number) : shared_(setting.shared) {
   for (std::size_t index = 0; index < setting.scenario.events.size(); ++index) {
     const Event& event = setting.scenario.events[index];
     const auto* const gaps = event.as<Gaps>();
@@ -37,15 +37,15 @@ void Vcpu::on_timer(int /*signal*/, siginfo_t* info, void* /*context*/) {
 void Vcpu::sit_out_gaps() {
   Nanos next = Nanos::max();
   for (Source& source : sources_) {
-    for (; source.gap && source.gap->at <= board_.now(); source.gap = source.draws.next()) {
-      const Nanos left = source.gap->until - board_.now();
-      if (left > Nanos::zero()) ++board_.shared_hits.at(source.event);
+    for (; source.gap && source.gap->at <= shared_.now(); source.gap = source.draws.next()) {
+      const Nanos left = source.gap->until - shared_.now();
+      if (left > Nanos::zero()) ++shared_.shared_hits.at(source.event);
       platform::sleep_for(left);
     }
     if (source.gap) next = std::min(next, source.gap->at);
   }
   if (next == Nanos::max()) return;
-  const itimerspec once{.it_value = to_timespec(std::max(next - board_.now(), Nanos{1}))};
+  const itimerspec once{.it_value = to_timespec(std::max(next - shared_.now(), Nanos{1}))};
   static_cast<void>(::timer_settime(timer_, 0, &once, nullptr));
 }
 

@@ -30,7 +30,7 @@ class Vcpu {
   static void on_timer(int signal, siginfo_t* info, void* context);
   void sit_out_gaps();
 
-  Board& board_;
+  SharedState& shared_;
   std::vector<Source> sources_;
   timer_t timer_{};
 };

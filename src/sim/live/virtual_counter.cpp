@@ -24,12 +24,12 @@ std::string_view bytes_of(const T* items, std::size_t count = 1) {
 }
 
 platform::Mapping make_counter(const std::filesystem::path& path, const Oscillator& oscillator,
-                               const Board& board, Nanos length) {
+                               const SharedState& shared, Nanos length) {
   const int shift = std::max(kLeastSegmentShift,
-                             static_cast<int>(std::bit_width(board.ticks_in(length))) - kMostSegmentBits);
+                             static_cast<int>(std::bit_width(shared.ticks_in(length))) - kMostSegmentBits);
   // A segment has the mean frequency of its span. The file lags by one, so no change comes before its time.
-  const Nanos lag{platform::ticks_to_ns(std::uint64_t{1} << shift, board.tick_scale)};
-  const auto segments = oscillator.counter_segments(board.tick_scale, shift, -lag);
+  const Nanos lag{platform::ticks_to_ns(std::uint64_t{1} << shift, shared.tick_scale)};
+  const auto segments = oscillator.counter_segments(shared.tick_scale, shift, -lag);
   const platform::CounterHeader header{.magic = platform::CounterHeader::kMagic,
                                        .segment_shift = static_cast<std::uint64_t>(shift),
                                        .segment_count = segments.size()};
@@ -75,9 +75,9 @@ std::uint64_t measure_tick_scale() {
 }
 
 VirtualCounter::VirtualCounter(const std::filesystem::path& machine, const Oscillator& oscillator,
-                               const Board& board, Nanos length)
-    : tick_scale_(board.tick_scale),
-      counter_(make_counter(Workspace::counter(machine), oscillator, board, length)),
+                               const SharedState& shared, Nanos length)
+    : tick_scale_(shared.tick_scale),
+      counter_(make_counter(Workspace::counter(machine), oscillator, shared, length)),
       vmclock_(make_vmclock(Workspace::vmclock(machine))) {
   let_all_read(Workspace::counter(machine));
   let_all_read(Workspace::vmclock(machine));

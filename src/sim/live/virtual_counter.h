@@ -8,7 +8,7 @@
 #include "common/platform/counter.h"
 #include "common/platform/mapping.h"
 #include "protocol/records/launch.h"
-#include "sim/injector/board.h"
+#include "sim/injector/shared_state.h"
 #include "sim/oscillator/oscillator.h"
 
 namespace cotime::sim {
@@ -19,8 +19,8 @@ namespace cotime::sim {
 class VirtualCounter {
  public:
   // Makes both files in `machine`.
-  VirtualCounter(const std::filesystem::path& machine, const Oscillator& oscillator, const Board& board,
-                 Nanos length);
+  VirtualCounter(const std::filesystem::path& machine, const Oscillator& oscillator,
+                 const SharedState& shared, Nanos length);
 
   // Call once, at second 0, before anything reads the counter.
   void begin(std::uint64_t ticks) { header().origin_ticks = ticks; }

@@ -218,7 +218,7 @@ void Database::checkpoint() {
         sqlite3_wal_checkpoint_v2(handle_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
 }
 
-Database::Imprint Database::imprint(const fs::path& file) {
+Database::Fingerprint Database::fingerprint(const fs::path& file) {
   using platform::facts_of;
   return {platform::imprint_of(facts_of(file)), facts_of(log_of(file)).st_ino,
           facts_of(fs::absolute(file).parent_path()).st_ino};

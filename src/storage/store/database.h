@@ -78,8 +78,8 @@ class Database {
   static void set_aside(const std::filesystem::path& file);
 
   // Changes when the main file does, or when the log or the folder is replaced. A commit leaves it as it is.
-  using Imprint = std::array<std::uint64_t, 3>;
-  [[nodiscard]] static Imprint imprint(const std::filesystem::path& file);
+  using Fingerprint = std::array<std::uint64_t, 3>;
+  [[nodiscard]] static Fingerprint fingerprint(const std::filesystem::path& file);
 
   // Flushes a closed database's files and their names. A commit flushes only the log, and `cp` nothing.
   static void flush_whole(const std::filesystem::path& file);

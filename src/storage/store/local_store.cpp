@@ -204,9 +204,9 @@ void LocalStore::commit(const Ledger& merged, Contents disk, SyncResult& result)
 
 // That is a restored copy, or deposits, which another may have taken in and died before its flush.
 void LocalStore::flush_what_others_wrote(const Deposits& deposits) {
-  const Database::Imprint imprint = Database::imprint(file_);
-  if (imprint != flushed_ || !deposits.files.empty()) Database::flush_whole(file_);
-  flushed_ = imprint;
+  const Database::Fingerprint fingerprint = Database::fingerprint(file_);
+  if (fingerprint != flushed_ || !deposits.files.empty()) Database::flush_whole(file_);
+  flushed_ = fingerprint;
   for (const fs::path& deposit : deposits.files) fs::remove(deposit);
 }
 

@@ -92,7 +92,7 @@ class LocalStore {
   Ledger ledger_;
   ParkedRecords parked_;  // No region is in both.
   Freshness freshness_;
-  Database::Imprint flushed_{};
+  Database::Fingerprint flushed_{};
   std::filesystem::path deposit_;  // The name of the last that this store made.
   bool turned_away_ = false;       // Another program held the database at the last sync.
   bool loaded_ = false;

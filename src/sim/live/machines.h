@@ -11,8 +11,8 @@
 
 namespace cotime::sim {
 
-struct CastGuest {
-  CastGuest(const Setting& setting, std::size_t number)
+struct LiveGuest {
+  LiveGuest(const Setting& setting, std::size_t number)
       : machine(setting, number),
         calibration(setting, number),
         paths(regions::guest_path(setting.workspace.regions(), std::to_string(number))) {}
@@ -22,14 +22,14 @@ struct CastGuest {
   PathWatch paths;
 };
 
-struct Cast {
-  explicit Cast(const Setting& setting) : host(setting) {
+struct Machines {
+  explicit Machines(const Setting& setting) : host(setting) {
     for (std::size_t number = 0; number < setting.scenario.guests.size(); ++number)
       guests.emplace_back(setting, number);
   }
 
   HostMachine host;
-  std::deque<CastGuest> guests;
+  std::deque<LiveGuest> guests;
 };
 
 }  // namespace cotime::sim

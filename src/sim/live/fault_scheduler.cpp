@@ -1,4 +1,4 @@
-#include "sim/live/conductor.h"
+#include "sim/live/fault_scheduler.h"
 
 #include <fmt/format.h>
 
@@ -29,11 +29,11 @@ bool is_one_of(const Event& event) {
 
 }  // namespace
 
-Conductor::Conductor(const Setting& setting, Cast& cast, Evidence& evidence)
+FaultScheduler::FaultScheduler(const Setting& setting, Machines& machines, Evidence& evidence)
     : setting_(setting),
-      cast_(cast),
+      machines_(machines),
       evidence_(evidence),
-      random_(setting.scenario.seed, {kMachineStream, setting.board.next_stream()}) {
+      random_(setting.scenario.seed, {kMachineStream, setting.shared.next_stream()}) {
   const Scenario& scenario = setting.scenario;
   for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest)
     cues_.push_back({.time = scenario.guests[guest].start, .edge = Edge::kEnd, .guest = guest});
@@ -52,14 +52,14 @@ Conductor::Conductor(const Setting& setting, Cast& cast, Evidence& evidence)
   std::ranges::stable_sort(cues_, {}, [](const Cue& cue) { return std::tuple(cue.time, cue.edge); });
 }
 
-Nanos Conductor::next_cue() const {
+Nanos FaultScheduler::next_cue() const {
   return next_ < cues_.size() ? std::min(cues_[next_].time, setting_.scenario.length)
                               : setting_.scenario.length;
 }
 
-void Conductor::act() {
+void FaultScheduler::act() {
   const Cue first = cues_[next_];
-  if (const Nanos late = setting_.board.now() - first.time;
+  if (const Nanos late = setting_.shared.now() - first.time;
       late > kMostLateness && !std::exchange(fell_behind_, true)) {
     evidence_.failures.push_back(
         fmt::format("this machine is too small for the scenario: what was due at {:g} s came {:.1f} s late",
@@ -75,12 +75,12 @@ void Conductor::act() {
   }
 }
 
-void Conductor::begin(std::span<const Cue> cues) {
+void FaultScheduler::begin(std::span<const Cue> cues) {
   for (const Cue& cue : cues) {
     LandedFault& fault = faults_[*cue.occurrence];
     // Rogues and disks follow the schedule by themselves, so they may have begun already.
     const Event& event = setting_.scenario.events[fault.event];
-    if (!is_one_of<Rogue, Disk>(event)) fault.span.at = setting_.board.now();
+    if (!is_one_of<Rogue, Disk>(event)) fault.span.at = setting_.shared.now();
     hold(event, 1);
   }
   const Nanos struck = strike_machines();
@@ -90,34 +90,34 @@ void Conductor::begin(std::span<const Cue> cues) {
     // Whether an unmarked pause can be seen depends on its length, so a late start must not shorten it.
     const auto* const pause = setting_.scenario.events[fault.event].as<Pause>();
     if (pause != nullptr && !pause->marker)
-      earliest_ends_[*cue.occurrence] = setting_.board.now() + (fault.span.until - cue.time);
+      earliest_ends_[*cue.occurrence] = setting_.shared.now() + (fault.span.until - cue.time);
     after_strike(fault.event);
   }
 }
 
-void Conductor::end(std::span<const Cue> cues) {
+void FaultScheduler::end(std::span<const Cue> cues) {
   for (const Cue& cue : cues) {
     if (cue.occurrence) {
-      std::this_thread::sleep_for(earliest_ends_[*cue.occurrence] - setting_.board.now());
+      std::this_thread::sleep_for(earliest_ends_[*cue.occurrence] - setting_.shared.now());
       const Event& event = setting_.scenario.events[faults_[*cue.occurrence].event];
       hold(event, -1);
       before_restore(event);
     } else if (cue.guest) {
-      --cast_.guests[*cue.guest].machine.holds.off;
+      --machines_.guests[*cue.guest].machine.holds.off;
     }
   }
-  const Nanos until = setting_.board.now();
+  const Nanos until = setting_.shared.now();
   restore_machines();
   for (const Cue& cue : cues) {
     if (!cue.occurrence) continue;
     LandedFault& fault = faults_[*cue.occurrence];
     fault.span.until = until;
-    fault.late_end = setting_.board.now() - cue.time;
+    fault.late_end = setting_.shared.now() - cue.time;
     evidence_.faults.push_back(fault);
   }
 }
 
-void Conductor::finish() {
+void FaultScheduler::finish() {
   for (const Cue& cue : std::span(cues_).subspan(next_)) {
     if (!cue.occurrence || cue.edge != Edge::kEnd) continue;
     const LandedFault& fault = faults_[*cue.occurrence];
@@ -127,22 +127,22 @@ void Conductor::finish() {
     hold(event, -1);
     before_restore(event);
   }
-  for (auto& guest : cast_.guests) guest.machine.restore_applications();
+  for (auto& guest : machines_.guests) guest.machine.restore_applications();
   std::ranges::stable_sort(evidence_.faults, {}, [](const LandedFault& fault) { return fault.span.at; });
 }
 
-void Conductor::for_each_guest(const Event& event, const std::function<void(std::size_t)>& visit) const {
-  for (std::size_t guest = 0; guest < cast_.guests.size(); ++guest) {
+void FaultScheduler::for_each_guest(const Event& event, const std::function<void(std::size_t)>& visit) const {
+  for (std::size_t guest = 0; guest < machines_.guests.size(); ++guest) {
     if (event.guests[guest]) visit(guest);
   }
 }
 
 // A step takes up to half a millisecond, so one thread would be late for the last of a crowd.
-void Conductor::with_all_guests(const std::function<void(GuestMachine&)>& step) {
-  share_out(cast_.guests.size(), [&](std::size_t guest) { step(cast_.guests[guest].machine); });
+void FaultScheduler::with_all_guests(const std::function<void(GuestMachine&)>& step) {
+  share_out(machines_.guests.size(), [&](std::size_t guest) { step(machines_.guests[guest].machine); });
 }
 
-void Conductor::hold(const Event& event, int change) {
+void FaultScheduler::hold(const Event& event, int change) {
   const auto* const kill = event.as<Kill>();
   const auto* const hang = event.as<Hang>();
   const auto* const pause = event.as<Pause>();
@@ -152,14 +152,14 @@ void Conductor::hold(const Event& event, int change) {
     return fault != nullptr && fault->process == process;
   };
 
-  HostMachine::Holds& host = cast_.host.holds;
+  HostMachine::Holds& host = machines_.host.holds;
   host.killed += by(power || hits(kill, Process::kHost));
   host.hung += by(hits(hang, Process::kHost));
   host.standby_killed += by(power || hits(kill, Process::kStandby));
   host.standby_hung += by(hits(hang, Process::kStandby));
   host.rivalled += by(is_one_of<SecondHost>(event));
   for_each_guest(event, [&](std::size_t number) {
-    GuestMachine::Holds& guest = cast_.guests[number].machine.holds;
+    GuestMachine::Holds& guest = machines_.guests[number].machine.holds;
     guest.off += by(power || hits(kill, Process::kGuest));
     guest.agent_killed += by(hits(kill, Process::kAgent));
     guest.agent_hung += by(hits(hang, Process::kAgent));
@@ -170,28 +170,28 @@ void Conductor::hold(const Event& event, int change) {
 
 // A process must get a core before it can stop or die, so all are signalled before any is waited for.
 // A whole guest's death is not waited for until its next boot. The result is the time of the last signal.
-Nanos Conductor::strike_machines() {
-  cast_.host.begin_to_strike();
+Nanos FaultScheduler::strike_machines() {
+  machines_.host.begin_to_strike();
   with_all_guests(&GuestMachine::begin_to_strike_agent);
   with_all_guests(&GuestMachine::begin_to_strike_applications);
-  const Nanos struck = setting_.board.now();
-  cast_.host.strike();
-  for (auto& guest : cast_.guests) guest.machine.strike_agent();
-  for (auto& guest : cast_.guests) guest.machine.strike_applications();
+  const Nanos struck = setting_.shared.now();
+  machines_.host.strike();
+  for (auto& guest : machines_.guests) guest.machine.strike_agent();
+  for (auto& guest : machines_.guests) guest.machine.strike_applications();
   return struck;
 }
 
-void Conductor::restore_machines() {
-  cast_.host.restore();
+void FaultScheduler::restore_machines() {
+  machines_.host.restore();
   // Agents that have begun to boot would make this wait for the lock on the regions' folder.
   with_all_guests(&GuestMachine::power_on);
   with_all_guests(&GuestMachine::restore_applications);
   std::vector<GuestMachine*> waiting;
-  waiting.reserve(cast_.guests.size());
-  for (auto& guest : cast_.guests) waiting.push_back(&guest.machine);
-  const Nanos give_up = setting_.board.now() + kWaitForFirstRead;
+  waiting.reserve(machines_.guests.size());
+  for (auto& guest : machines_.guests) waiting.push_back(&guest.machine);
+  const Nanos give_up = setting_.shared.now() + kWaitForFirstRead;
   for (;;) {
-    const bool patient = setting_.board.now() < give_up;
+    const bool patient = setting_.shared.now() < give_up;
     std::erase_if(waiting, [&](GuestMachine* guest) {
       if (patient && guest->awaits_first_read()) return false;
       throw_if_interrupted();
@@ -203,7 +203,7 @@ void Conductor::restore_machines() {
   }
 }
 
-void Conductor::after_strike(std::size_t index) {
+void FaultScheduler::after_strike(std::size_t index) {
   const Event& event = setting_.scenario.events[index];
   const Workspace& workspace = setting_.workspace;
   if (is_one_of<Disk, FileLoss, PowerLoss>(event)) with_all_guests(&GuestMachine::await_deaths);
@@ -211,42 +211,42 @@ void Conductor::after_strike(std::size_t index) {
   if (const auto* const loss = event.as<FileLoss>()) lose_files(event, *loss);
   if (is_one_of<Save>(event)) {
     for_each_guest(event, [&](std::size_t guest) {
-      if (cast_.guests[guest].machine.agent_running()) cast_.guests[guest].calibration.save();
+      if (machines_.guests[guest].machine.agent_running()) machines_.guests[guest].calibration.save();
     });
   }
   if (is_one_of<PowerLoss>(event)) {
-    cast_.host.remove_regions();
+    machines_.host.remove_regions();
     disk::lose_power(Workspace::disk(workspace.host()));
     for_each_guest(event,
                    [&](std::size_t guest) { disk::lose_power(Workspace::disk(workspace.guest(guest))); });
   }
 }
 
-void Conductor::before_restore(const Event& event) {
+void FaultScheduler::before_restore(const Event& event) {
   if (const auto* const pause = event.as<Pause>()) {
-    share_out(cast_.guests.size(), [&](std::size_t guest) {
-      if (event.guests[guest]) cast_.guests[guest].machine.end_pause(*pause);
+    share_out(machines_.guests.size(), [&](std::size_t guest) {
+      if (event.guests[guest]) machines_.guests[guest].machine.end_pause(*pause);
     });
   }
   if (const auto* const kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions) {
-    cast_.host.remove_regions();
-    for (auto& guest : cast_.guests) guest.machine.vouch();
+    machines_.host.remove_regions();
+    for (auto& guest : machines_.guests) guest.machine.vouch();
   }
   if (is_one_of<Rogue>(event))
-    for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.power_off(); });
+    for_each_guest(event, [&](std::size_t guest) { machines_.guests[guest].machine.power_off(); });
 }
 
-void Conductor::lose_files(const Event& event, const FileLoss& loss) {
+void FaultScheduler::lose_files(const Event& event, const FileLoss& loss) {
   if (loss.file == FileLoss::File::kRing ||
       (loss.file == FileLoss::File::kRegion && loss.fault == FileLoss::Fault::kRemounted)) {
-    if (loss.fault == FileLoss::Fault::kRemounted) cast_.host.await_refusal(evidence_.failures);
+    if (loss.fault == FileLoss::Fault::kRemounted) machines_.host.await_refusal(evidence_.failures);
     lose_file(regions::ring_path(setting_.workspace.regions()), loss.fault);
   } else {
-    for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.lose(loss); });
+    for_each_guest(event, [&](std::size_t guest) { machines_.guests[guest].machine.lose(loss); });
   }
 }
 
-void Conductor::damage(std::size_t index, const Disk& fault) {
+void FaultScheduler::damage(std::size_t index, const Disk& fault) {
   // `next` is the disk to clone from. The host has none, and mixes up its guests' records instead.
   const auto strike = [&](const std::filesystem::path& state, const std::filesystem::path& next) {
     switch (fault.fault) {
@@ -263,7 +263,7 @@ void Conductor::damage(std::size_t index, const Disk& fault) {
     }
   };
   const auto disk_of = [&](std::size_t guest) {
-    return Workspace::disk(setting_.workspace.guest(guest % cast_.guests.size()));
+    return Workspace::disk(setting_.workspace.guest(guest % machines_.guests.size()));
   };
   std::uint64_t& hits = evidence_.hits[index];
   if (fault.side == Disk::Side::kHost) {

@@ -8,9 +8,9 @@
 
 namespace cotime::sim {
 
-// All zeros is an empty tape.
+// All zeros is an empty ring buffer.
 template <class Item, std::size_t kCapacity>
-class Tape {
+class RingBuffer {
  public:
   void push(const Item& item) {
     const std::uint64_t written = written_.load(std::memory_order_relaxed);

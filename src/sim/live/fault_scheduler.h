@@ -8,14 +8,14 @@
 #include <vector>
 
 #include "sim/judge/evidence.h"
-#include "sim/live/cast.h"
+#include "sim/live/machines.h"
 #include "sim/scenario/random.h"
 
 namespace cotime::sim {
 
-class Conductor {
+class FaultScheduler {
  public:
-  Conductor(const Setting& setting, Cast& cast, Evidence& evidence);
+  FaultScheduler(const Setting& setting, Machines& machines, Evidence& evidence);
 
   // When act() next has something to do, or else the scenario's end.
   [[nodiscard]] Nanos next_cue() const;
@@ -51,7 +51,7 @@ class Conductor {
   void with_all_guests(const std::function<void(GuestMachine&)>& step);
 
   const Setting& setting_;
-  Cast& cast_;
+  Machines& machines_;
   Evidence& evidence_;
   Random random_;
   std::vector<LandedFault> faults_;   // At their planned times until they land.

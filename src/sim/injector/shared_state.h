@@ -12,7 +12,7 @@
 
 #include "common/platform/counter.h"
 #include "sim/injector/machine_time.h"
-#include "sim/injector/tape.h"
+#include "sim/injector/ring_buffer.h"
 #include "sim/judge/evidence.h"
 #include "sim/judge/shared_maxima.h"
 
@@ -56,21 +56,21 @@ class alignas(64) Bell {
   std::atomic<std::uint32_t> answered_;
 };
 
-struct GuestBoard {
+struct GuestSharedState {
   Bell bell;
   SharedMaxima maxima;
   std::atomic<clock::Status> last_status;
-  std::atomic<pid_t> applications;                 // The root of their tree, or 0.
-  std::atomic<int> app_wait_status;                // Of --app, if it ended by itself.
-  std::atomic<int> reader_wait_status;             // Of a process of readers, likewise.
-  std::array<std::atomic<pid_t>, 2> understudies;  // See SchedulingGroup.
-  std::atomic<Nanos> frozen_for;                   // In all. It rises only while the guest is stopped.
+  std::atomic<pid_t> applications;           // The root of their tree, or 0.
+  std::atomic<int> app_wait_status;          // Of --app, if it ended by itself.
+  std::atomic<int> reader_wait_status;       // Of a process of readers, likewise.
+  std::array<std::atomic<pid_t>, 2> spares;  // See SchedulingGroup.
+  std::atomic<Nanos> frozen_for;             // In all. It rises only while the guest is stopped.
   std::atomic<bool> logs_begun;
   std::atomic<bool> ending;  // The applications have been told to end.
-  Tape<Nanos, 2048> round_starts;
-  Tape<Nanos, 2048> rounds_due;
-  Tape<Burst, 1024> bursts;
-  std::array<Tape<Firing, 8192>, kMaxFireThreads> firings;  // For a second at 8 kHz.
+  RingBuffer<Nanos, 2048> round_starts;
+  RingBuffer<Nanos, 2048> rounds_due;
+  RingBuffer<Burst, 1024> bursts;
+  std::array<RingBuffer<Firing, 8192>, kMaxFireThreads> firings;  // For a second at 8 kHz.
   std::atomic<std::uint64_t> ticks_given;
   // Each reader takes the next at its start.
   std::array<TranslationLog, 3> translations;
@@ -79,8 +79,8 @@ struct GuestBoard {
   Hits sender_hits;
 };
 
-// The file holds this, and then a GuestBoard for each guest. It starts as zeros.
-struct alignas(64) Board {
+// The file holds this, and then a GuestSharedState for each guest. It starts as zeros.
+struct alignas(64) SharedState {
   HostTime start;  // Second 0.
   std::uint64_t seed;
   std::uint64_t tick_scale;  // True nanoseconds per tick; see platform::kTickShift.
@@ -92,10 +92,10 @@ struct alignas(64) Board {
   alignas(64) Hits daemon_hits;
 
   [[nodiscard]] static std::size_t size_for(std::size_t guests) {
-    return sizeof(Board) + guests * sizeof(GuestBoard);
+    return sizeof(SharedState) + guests * sizeof(GuestSharedState);
   }
-  [[nodiscard]] GuestBoard& guest(std::size_t number) {
-    return reinterpret_cast<GuestBoard*>(this + 1)[number];
+  [[nodiscard]] GuestSharedState& guest(std::size_t number) {
+    return reinterpret_cast<GuestSharedState*>(this + 1)[number];
   }
 
   [[nodiscard]] Nanos now() const { return true_now() - start; }

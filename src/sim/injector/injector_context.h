@@ -5,27 +5,28 @@
 
 #include "common/platform/fault_points.h"
 #include "common/platform/mapping.h"
-#include "sim/injector/board.h"
+#include "sim/injector/shared_state.h"
 #include "sim/injector/workspace.h"
 
 namespace cotime::sim {
 
-struct Stage {
-  explicit Stage(const std::filesystem::path& root);
+struct InjectorContext {
+  explicit InjectorContext(const std::filesystem::path& root);
 
-  // Use it in place of board.guest(). Mapping every guest's part would slow each agent's start by as much.
-  GuestBoard& map_guest(std::size_t guest);
+  // Use it in place of shared.guest(). Mapping every guest's part would slow each agent's start by as much.
+  GuestSharedState& map_guest(std::size_t guest);
 
   Workspace workspace;
   platform::Mapping mapping;
-  Board& board;
+  SharedState& shared;
   Scenario scenario;
   std::optional<platform::Mapping> guest_mapping;
 };
 
-[[nodiscard]] std::unique_ptr<platform::FaultPoints> make_agent_injector(Stage& stage, std::size_t guest,
-                                                                         GuestBoard& board);
-[[nodiscard]] std::unique_ptr<platform::FaultPoints> make_daemon_injector(Stage& stage);
+[[nodiscard]] std::unique_ptr<platform::FaultPoints> make_agent_injector(InjectorContext& context,
+                                                                         std::size_t guest,
+                                                                         GuestSharedState& shared);
+[[nodiscard]] std::unique_ptr<platform::FaultPoints> make_daemon_injector(InjectorContext& context);
 
 // The point that a stall's draw picks, out of those from `first` to `last`.
 [[nodiscard]] constexpr platform::Point point_between(platform::Point first, platform::Point last,
