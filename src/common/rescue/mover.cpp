@@ -11,9 +11,9 @@
 namespace cotime::rescue {
 namespace {
 
-void attend(pid_t daemon, const sigset_t& death, int watch, bool in_head_start) {
+void attend(pid_t daemon, const sigset_t& death, int watch, bool in_startup_boost) {
   ::close_range(::dup2(watch, 0) == 0 ? 1 : 0, ~0U, 0);
-  if (in_head_start) platform::take_priority(0);
+  if (in_startup_boost) platform::take_priority(0);
   for (siginfo_t sender{}; ::getppid() == daemon && sender.si_pid != daemon;) ::sigwaitinfo(&death, &sender);
   const int here = ::sched_getcpu();
   sched_param own{};
@@ -29,9 +29,9 @@ void attend(pid_t daemon, const sigset_t& death, int watch, bool in_head_start) 
 
 }  // namespace
 
-Companion start_mover(const platform::Descriptor& watch, bool in_head_start) {
+Companion start_mover(const platform::Descriptor& watch, bool in_startup_boost) {
   return {"cotime-mover", SIGUSR1,
-          [&](pid_t daemon, const sigset_t& death) { attend(daemon, death, watch.get(), in_head_start); }};
+          [&](pid_t daemon, const sigset_t& death) { attend(daemon, death, watch.get(), in_startup_boost); }};
 }
 
 }  // namespace cotime::rescue

@@ -15,6 +15,6 @@ namespace cotime::rescue {
 
 // Call it on the main thread, before any region or lock is opened. If no process can be had, the daemon does
 // without.
-[[nodiscard]] Companion start_mover(const platform::Descriptor& watch, bool in_head_start);
+[[nodiscard]] Companion start_mover(const platform::Descriptor& watch, bool in_startup_boost);
 
 }  // namespace cotime::rescue
