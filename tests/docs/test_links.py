@@ -4,7 +4,7 @@ import re
 
 from rig import SOURCE
 
-FOLDERS = ("bench", "docs", "experiments", "journal", "tests")
+FOLDERS = ("bench", "docs", "experiments", "journal", "src", "tests")
 DOCUMENTS = [*SOURCE.glob("*.md"), *(page for folder in FOLDERS for page in (SOURCE / folder).rglob("*.md"))]
 
 
