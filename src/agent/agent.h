@@ -1,4 +1,4 @@
-// cotime-guest, put together.
+// The main thread of cotime-guest. It starts the timing thread and the services.
 #pragma once
 
 #include "agent/options.h"

@@ -1,4 +1,4 @@
-// When a calibration is worth saving.
+// Decides when a calibration is worth saving.
 #pragma once
 
 #include <algorithm>
@@ -86,12 +86,13 @@ class HostSteering {
 
   double share_ = 0;
   double doubt_ppb_ = 0;
-  Range lately_;  // Of `share_`, since the renewal before last.
+  Range lately_;  // The range of `share_` since the renewal before last.
   Range next_;
   std::optional<Time> renewed_;
 };
 
-// Saving unasked: early once, then ever more rarely, and only what has changed.
+// Decides when to save without being asked: once soon after the start, then at growing intervals, and only if
+// the calibration has changed.
 class AutomaticSaves {
  public:
   using Time = std::chrono::steady_clock::time_point;
@@ -118,7 +119,8 @@ class AutomaticSaves {
     return due;
   }
 
-  // The reference may have had another rate before a disruption, and what was saved then must not stay long.
+  // Brings the next save forward after a disruption. The reference may have had another rate before it, so
+  // the calibration that was saved then should soon be replaced.
   void note_disruptions(std::uint64_t count, Time now) {
     if (std::exchange(disruptions_, count) != count) not_before_ = std::min(not_before_, now + kFirstGap);
   }

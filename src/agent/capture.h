@@ -13,7 +13,8 @@ namespace cotime::guest {
 
 class ExchangeTap {
  public:
-  // For the timing thread. The count comes first, so a caller gets every exchange from the count that it saw.
+  // The timing thread calls this for each exchange. It raises the count before it checks `until_`, so a
+  // caller of fetch() gets every exchange from the count that it saw.
   void offer(const ExchangeRecord& exchange) {
     if (const std::uint64_t number = count_++; number < until_)
       kept_[number % kKept].write({number, exchange});

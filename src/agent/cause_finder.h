@@ -23,12 +23,12 @@ class CauseFinder {
     Nanos gap{};
     Nanos usual_gap{};                  // A longer gap means that the agent was held up.
     bool new_agent = false;             // Another agent ran the round before.
-    bool was_synced = false;            // After the round before.
-    std::optional<Nanos> margin_ended;  // How far into the gap, if it did.
+    bool was_synced = false;            // The guest was SYNCED after the round before.
+    std::optional<Nanos> margin_ended;  // How far into the gap the margin ended, if it did.
 
     clock::Disruption disruption = clock::Disruption::kNone;
     bool marked_after_margin = false;  // The marker is known to be later than the margin's end.
-    bool files_lost = false;           // The page or the region.
+    bool files_lost = false;           // The page or the region was lost.
     bool reference_is_fine = true;
     bool new_steering_limit = false;
     bool host_behind = false;
@@ -39,7 +39,7 @@ class CauseFinder {
     bool renewed = false;  // SYNCED now lasts to a later time than it did.
   };
 
-  // Both are as the last agent left them, or 0.
+  // Pass the values that the last agent left, or 0 if there was none.
   CauseFinder(Nanos since_marker, Nanos silence);
 
   // Why the guest has left SYNCED, or is still outside it. The answer means nothing if neither is so. Call
@@ -59,7 +59,7 @@ class CauseFinder {
   // The obstacle to blame so far, and how long another must last to take its place.
   records::Cause obstacle_ = records::Cause::kNoCleanSample;
   Nanos weight_{};
-  bool answered_;  // The last round.
+  bool answered_;  // Whether the last round got an answer.
   // Both count only gaps of the usual length.
   Nanos silence_;     // Since the last answer.
   Nanos slowness_{};  // After answers that did not renew the margin.

@@ -1,4 +1,4 @@
-// This guest's system clock against the host's UTC.
+// Compares this guest's system clock with the host's UTC.
 #pragma once
 
 #include <cotime.h>
@@ -12,8 +12,8 @@ namespace cotime::guest {
 struct ClockComparison {
   Nanos system_time{};
   Nanos offset{};  // The system clock less the host's UTC.
-  // Of the comparison and of the reading. The translation's is left out: with no steering limit declared it
-  // is milliseconds wide, though its true error is as small as ever.
+  // The error of the comparison plus that of the reading. The translation's bound is left out: with no
+  // steering limit declared it is milliseconds wide, though its true error is as small as ever.
   Nanos bound{};
 };
 

@@ -19,18 +19,20 @@ class Confirmation {
   // `earlier` is the last agent's report or an empty one, and `model` is what that agent left.
   Confirmation(const records::GuestReport& earlier, const clock::ClockModel& model, HostTime doubted_until);
 
-  // The report's newest dropout has just begun. The time since the last exchange is unconfirmed so far.
+  // Call this when the report's newest dropout has just begun. The time since the last exchange is still
+  // unconfirmed.
   void note_dropout(records::GuestReport& report) const;
-  // That dropout ended the SYNCED of `line`, which the next exchange can still judge.
+  // Remembers the `line` that was SYNCED until that dropout, so that the next exchange can still check it.
   void await_exchange(const clock::Line& line) { before_dropout_ = line; }
 
-  // The counter or the reference may rightly have jumped, so no later exchange says anything of earlier time.
+  // Call this at a disruption. The counter or the reference may have jumped, so no later exchange can confirm
+  // earlier time.
   void note_disruption();
 
-  // The report's paired exchange is new, and readers have `next` after it.
+  // Call this when the report has a new paired exchange. `next` is the model that readers get after it.
   void note_exchange(records::GuestReport& report, const clock::ClockModel& next, bool after_silence);
 
-  // The clock has gone over to a timescale whose times are later by `step`.
+  // Call this when the clock has moved to a timescale whose times are later by `step`.
   void shift(Nanos step);
 
   // See records::ClockNotes.
@@ -42,9 +44,9 @@ class Confirmation {
     Nanos bound{};
   };
 
-  HostTime last_exchange_{};                   // The last conclusive one.
+  HostTime last_exchange_{};                   // The time of the last conclusive exchange.
   std::optional<Start> start_;                 // The clock after that exchange, if it was SYNCED.
-  std::optional<clock::Line> before_dropout_;  // If one has begun since.
+  std::optional<clock::Line> before_dropout_;  // Set if a dropout has begun since then.
   HostTime doubted_until_;
 };
 

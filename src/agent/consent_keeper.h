@@ -15,17 +15,17 @@ class ConsentKeeper {
  public:
   explicit ConsentKeeper(sync::Synchronizer& synchronizer) : synchronizer_(synchronizer) {}
 
-  // Before a round's exchanges. Gives what stands, with the host's word. `region` is null while it is
-  // unplugged.
+  // Call this before a round's exchanges. It returns the consent that is in force, including any from the
+  // host. `region` is null while its device is unplugged.
   [[nodiscard]] clock::Consent begin_round(const clock::EpochNote& note, transport::GuestRegion* region);
 
-  // After steering. Gives what is still needed of `standing`, and makes `next` begin an epoch if the handles
-  // are to be released.
+  // Call this after steering. It returns the part of `standing` that is still needed. If the handles are to
+  // be released, it makes `next` begin a new epoch.
   [[nodiscard]] clock::Consent apply(clock::Consent standing, const clock::ClockModel& current,
                                      clock::ClockModel& next) const;
 
-  // Answers the host once its consent has ended. Call it after the round's report, which its command reads
-  // next.
+  // Answers the host once its consent has ended. Call it after writing the round's report, because the host's
+  // command reads that report next.
   void end_round(const clock::EpochNote& note, transport::GuestRegion* region) const;
 
  private:

@@ -16,7 +16,8 @@ class ConsentSlot {
   // another error if that is not known. It waits no longer once the agent is `ending`.
   void give(clock::Consent scope, Nanos patience, const std::atomic<bool>& ending);
 
-  // For the timing thread. It is offered again if `keep` gives false.
+  // The timing thread calls this to take a waiting consent. If `keep` returns false, the consent is offered
+  // again.
   template <class Keep>
   void take(Keep keep) {
     if (state_.load() != State::kOffered || !moves(State::kOffered, State::kTaken)) return;

@@ -12,7 +12,8 @@
 
 namespace cotime::guest {
 
-// Readers may have a page that has been deleted, but the agent's lock shows that there was one.
+// Whether an agent has run here. Readers may still map a page that has been deleted, so this also counts the
+// agent's lock file.
 [[nodiscard]] bool has_had_agent(const Options& options);
 
 [[nodiscard]] std::filesystem::path suspend_notice(const Options& options);
@@ -22,11 +23,12 @@ namespace cotime::guest {
 [[nodiscard]] int for_each_agent(const Options& options, const std::filesystem::path& settings,
                                  const std::function<void(const Options&)>& hook);
 
-// For the sleep hook. Returns once readers are unbounded, and will stay so until the suspend is over.
+// The sleep hook calls this. It returns once readers have no bound, and they get none until the suspend is
+// over.
 void before_suspend(const Options& options);
 
-// For udev, before a new vCPU is brought online, and after a register was written. If a TSC may have moved,
-// it returns once readers are unbounded.
+// udev calls this before a new vCPU is brought online, and after a register was written. If a TSC may have
+// moved, it returns only once readers have no bound.
 void check_vcpus(const Options& options);
 
 class CounterWatch {

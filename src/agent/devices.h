@@ -1,4 +1,5 @@
-// What a real VM's agent maps: its private region, and the ring and Linux's vmclock if it has them.
+// Finds the devices that a VM's agent maps: its private region, and the ring and Linux's vmclock if it has
+// them.
 #pragma once
 
 #include <filesystem>
@@ -16,7 +17,8 @@ struct DevicePaths {
 // std::runtime_error, with the remedy, unless there is exactly one private region.
 [[nodiscard]] DevicePaths claim_devices(const std::filesystem::path& root = "/");
 
-// The same, at the agent's start. While the guest boots, it first waits for a pmem device's drivers.
+// Like claim_devices(), for the agent's start. While the guest boots, it first waits for a pmem device's
+// drivers.
 [[nodiscard]] DevicePaths await_devices(const std::filesystem::path& root = "/");
 
 // True if these lack a ring, and claim_devices() would now find one.

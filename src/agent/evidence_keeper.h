@@ -19,7 +19,8 @@ class EvidenceKeeper {
   [[nodiscard]] std::optional<sync::Evidence> recall(Area area);
   [[nodiscard]] std::optional<sync::Memory> recall_memory(Area area);
 
-  // Call before publishing the model that rests on it, so that it is never older than the page.
+  // Call this before publishing the model that rests on the evidence. The stored evidence is then never older
+  // than the page's model.
   void keep(Area area, const sync::Evidence& evidence);
   void keep(Area area, const sync::Memory& memory);
 

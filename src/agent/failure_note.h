@@ -12,9 +12,9 @@ namespace cotime::guest {
 
 [[nodiscard]] std::unique_ptr<Service> start_failure_note(const ServiceContext& context);
 
-// For an agent without a page's record. It waits for the disk only if the region has no note, and for half a
-// second. The service hands over whatever the disk says later. If the note `may_be_lost`, its absence is no
-// good news.
+// Reads the note, for an agent that has no record from a page. It waits for the disk only if the region has
+// no note, and then for half a second at most. The service passes on an answer that comes later. If the note
+// `may_be_lost`, a missing note does not show that nothing has failed.
 [[nodiscard]] sync::FailureRecord noted_failures(const Options& options, transport::GuestRegion& region,
                                                  std::uint64_t boot, bool may_be_lost);
 

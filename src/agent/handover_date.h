@@ -8,7 +8,8 @@
 
 namespace cotime::guest {
 
-// For the next region, in the host's `folder`. A VM has no such folder, and gets no date.
+// Gives the date for the next region, which is in the host's `folder`. A VM has no such folder, and gets no
+// date.
 [[nodiscard]] records::Dated handover_date(const std::filesystem::path& folder,
                                            const records::HostStatus& status);
 

@@ -29,7 +29,7 @@ class Countdown {
   Nanos end_;
 };
 
-// Any thread but the timing thread may use it. Detached work must hold a share of it.
+// Any thread but the timing thread may use this. Work on a detached thread must hold a shared_ptr to it.
 class HousekeepingPacer {
  public:
   // The main thread calls this as each spell of housekeeping begins. `now` is the guest's counter.
@@ -54,9 +54,10 @@ class HousekeepingPacer {
   std::mutex mutex_;
   rounds::Slack slack_;
   RawTime began_{};
-  Nanos began_monotonic_{};  // The same moment. A detached thread may outlive the counter's file.
+  // `began_` on CLOCK_MONOTONIC, since a detached thread may outlive the counter's file.
+  Nanos began_monotonic_{};
   bool urgent_ = false;
-  bool outranks_controllers_ = false;        // The main thread does, while the rescuer lifts it.
+  bool outranks_controllers_ = false;        // True while the rescuer boosts the main thread.
   std::vector<int> allowed_;                 // The main thread's CPUs, if there is any cycle.
   std::map<pid_t, std::vector<int>> moved_;  // Each thread, and the CPUs that it goes back to.
 };

@@ -15,16 +15,17 @@ class Link {
  public:
   [[nodiscard]] static Link of_devices(const DevicePaths& devices);
 
-  // Files in the daemon's folder, which are created if missing. Throws if another agent has the region.
-  // `before` is the link that this one replaces, if any.
+  // Maps the files in the daemon's folder, and creates them if they are missing. Throws if another agent has
+  // the region. `before` is the link that this one replaces, if any.
   [[nodiscard]] static Link in_folder(const std::filesystem::path& folder, const std::string& name,
                                       const Link* before = nullptr);
 
-  // An unplugged device stays mapped, and another may take its address. Nothing may be written there.
+  // False once the region's device is unplugged. It stays mapped, and another device may take its address, so
+  // nothing may be written there.
   [[nodiscard]] bool plugged_in() const {
     return !of_devices_ || region().header.magic.load() == transport::GuestRegion::kMagic;
   }
-  // False too if the guest was given no ring at all.
+  // False if the ring's device is unplugged, or the guest was given no ring.
   [[nodiscard]] bool has_ring() const {
     return ring_ != nullptr && (!of_devices_ || ring().header.magic.load() == transport::RingRegion::kMagic);
   }
@@ -38,7 +39,7 @@ class Link {
     return (ring_ != nullptr && ring_->replaced()) || region_->replaced();
   }
 
-  // After a file was cut short and has grown again.
+  // Maps the lost pages again, after a file was cut short and has grown back.
   void restore() const {
     if (ring_ != nullptr) ring_->restore();
     region_->restore();

@@ -48,24 +48,25 @@ class ReportDates {
   // Returns how far it has moved all the dates.
   Nanos note_utc(records::GuestReport& report, const UtcOffset& utc);
 
-  // A dropout began at `counter`, because the reference broke.
+  // Call this when a dropout has begun at `counter` because the reference broke.
   void note_alarm(RawTime counter);
-  // The counter may have jumped, so it can no longer measure that dropout.
+  // Call this if the counter may have jumped, since it can then no longer measure that dropout.
   void forget_alarm() { before_alarm_.reset(); }
 
   // Ends the newest dropout if it is open. `ended` and `counter` are the same moment.
   void end_dropout(records::GuestReport& report, HostTime ended, RawTime counter);
 
-  // The clock has gone over to a timescale whose times are later by `step`.
+  // Call this when the clock has moved to a timescale whose times are later by `step`.
   void shift(records::GuestReport& report, Nanos step);
 
  private:
   std::optional<UtcOffset> utc_;
   std::optional<BeforeAlarm> before_alarm_;
-  Nanos moved_since_utc_{};  // By shift().
+  Nanos moved_since_utc_{};  // How far shift() has moved the dates since `utc_` was noted.
 };
 
-// A clock that had leapt gave dates that lie ahead once it has been set back.
+// Pulls the report's dates back to `now` at the latest. A clock that had jumped ahead gave dates that lie in
+// the future once it has been set back.
 void keep_dates_before(records::GuestReport& report, HostTime now);
 
 }  // namespace cotime::guest

@@ -42,11 +42,11 @@ struct RoundRecord {
   records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
   clock::Disruption disruption = clock::Disruption::kNone;
   sync::FailureRecord failures;
-  std::uint64_t samples = 0;           // In all the rounds of this agent.
+  std::uint64_t samples = 0;           // The number of samples in all this agent's rounds.
   std::array<ptp::Sample, 24> recent;  // The last of them, each at its number modulo the size.
 };
 
-// It outlives the services. Its functions may be called from any thread.
+// What the agent gives its services. It outlives them, and any thread may call its functions.
 struct ServiceContext {
   const Options& options;
   control::Commands& commands;  // A service adds its own as it starts.
@@ -58,7 +58,7 @@ struct ServiceContext {
   std::optional<records::GuestReport> inherited;
   // Hands a stored calibration to the timing thread.
   std::function<void(const Calibration&)> adopt;
-  // True until report() takes account of the last one.
+  // True until report() reflects the last calibration that was adopted.
   std::function<bool()> is_adopting = [] { return false; };
   std::uint64_t boot = 0;  // Names this boot of this guest.
   // Hands the timing thread what an earlier agent had seen fail.
@@ -68,7 +68,8 @@ struct ServiceContext {
   std::shared_ptr<HousekeepingPacer> pacer = std::make_shared<HousekeepingPacer>();
 };
 
-// A wake-up costs as much as a round, so an idle agent has few. A lost file is still found within a second.
+// The time between an idle agent's polls. A wake-up costs as much as a round, so this is as long as it can be
+// while a lost file is still found within a second.
 constexpr Nanos kIdlePeriod = std::chrono::milliseconds{900};
 
 class Service {

@@ -1,4 +1,4 @@
-// How soon a guest that is a process looks for new regions.
+// Decides how often a guest that is a process polls for new regions.
 //
 // A daemon that has fallen silent may come back with new ones, and the bound grows until they are found. But
 // samples are also overdue all the time on a full host, where each poll takes CPU time from the rounds. Only
@@ -13,7 +13,8 @@ namespace cotime::guest {
 
 class SilenceWatch {
  public:
-  // Call at each poll. Gives the longest wait until the next, which lengthens an outage by an eighth at most.
+  // Call this at each poll. It returns the longest wait until the next poll, chosen so that waiting lengthens
+  // an outage by an eighth at most.
   [[nodiscard]] Nanos poll(const records::GuestReport& report, HostTime published) {
     const bool moved = std::exchange(published_, published) != published;
     const bool lives = suspects_ && moved;
@@ -23,7 +24,7 @@ class SilenceWatch {
 
  private:
   HostTime published_{};
-  bool suspects_ = false;  // Samples were overdue at the last poll, so the time has moved since then.
+  bool suspects_ = false;  // Samples were already overdue at the last poll.
 };
 
 }  // namespace cotime::guest

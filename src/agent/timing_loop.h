@@ -36,13 +36,14 @@ class TimingLoop {
 
   void run(const std::stop_token& stop);
 
-  // For other threads.
+  // Other threads call the functions from here on.
   [[nodiscard]] records::GuestReport report() { return report_.read(); }
   [[nodiscard]] const std::optional<records::GuestReport>& inherited() const {
     return statistics_.inherited();
   }
   void adopt(const Calibration& calibration) { offer_.write({++offers_, calibration}); }  // One at a time.
-  // True from adopt() until the report shows what became of it. For the caller of that.
+  // True from adopt() until the report shows what became of that calibration. Only the thread that calls
+  // adopt() may ask.
   [[nodiscard]] bool is_adopting() const { return offer_reported_.load() != offers_; }
   // The counter is not trusted again until a poll that begins after this.
   void request_poll() { ++poll_requests_; }
@@ -55,7 +56,7 @@ class TimingLoop {
   }
   void recall(const sync::FailureRecord& noted) { noted_.write(noted); }
   [[nodiscard]] ConsentSlot& consent_slot() { return consent_slot_; }
-  // True from the moment that the slot has given one, until the report shows what became of it.
+  // True from the moment that the slot has delivered a consent, until the report shows what became of it.
   [[nodiscard]] bool consent_stands() const { return consent_stands_.load(); }
   void set_page_lost(bool lost) { page_lost_ = lost; }
   // Rung after each disruption or new timescale, which may have work for the services.
@@ -63,7 +64,7 @@ class TimingLoop {
 
   [[nodiscard]] ExchangeTap& tap() { return tap_; }
 
-  // For one other thread.
+  // Passes each queued RoundRecord to `visit`. Only one thread may call it.
   template <class Visit>
   void drain_rounds(Visit visit) {
     rounds_.consume_all(visit);
@@ -107,8 +108,9 @@ class TimingLoop {
   platform::FaultPoints& faults_;
   rescue::Pulse& pulse_;
   PerPath<bool> paths_;
-  const transport::GuestRegion* last_disrupted_;  // Or the first region.
-  // Of the host for which the last model was published.
+  // The region of the last disruption, or else the first region.
+  const transport::GuestRegion* last_disrupted_;
+  // Identifies the host for which the last model was published.
   struct {
     std::uint64_t timescale = 0;
     std::uint64_t boot_id = 0;
@@ -126,18 +128,18 @@ class TimingLoop {
   std::size_t nonces_left_ = 0;
   ExchangeRecord exchange_;
   RoundRecord round_;
-  std::uint64_t report_checksum_ = 0;  // Of the last that this agent wrote to the region.
+  std::uint64_t report_checksum_ = 0;  // Of the last report that this agent wrote to the region.
   transport::Follower<records::HostInfo> host_;
   transport::Follower<records::Launch> launch_;
   transport::Follower<OwnCounter> own_;
   transport::Follower<NumberedCalibration> offered_;
   transport::Follower<sync::FailureRecord> recalled_;
   std::uint64_t offer_adopted_ = 0;
-  std::uint64_t offer_counted_ = 0;  // In the statistics.
+  std::uint64_t offer_counted_ = 0;  // The last offer that the statistics include.
   bool timescale_is_new_ = false;
   bool was_rung_ = false;    // A reader ended the last sleep.
-  bool skimmed_ = false;     // This round began with no poll of the page.
-  bool kept_model_ = false;  // And it has ended so, with nothing to report.
+  bool skimmed_ = false;     // This round began without reading the page.
+  bool kept_model_ = false;  // The round also ended without reading the page, and had nothing to report.
   sync::Assurances assurances_;
 
   transport::Latest<records::GuestReport> report_;

@@ -25,7 +25,7 @@ struct OwnCounter {
   std::uint64_t vcpu_hot_plugged = 0;  // These two are 1 only in a VM. See common/platform/cpu_history.h.
   std::uint64_t registers_written = 0;
   std::uint64_t tick_scale = 0;  // As platform::Counter's. With 0 its ticks are nominal nanoseconds.
-  std::uint64_t request = 0;     // How many looks had been requested when this one began.
+  std::uint64_t request = 0;     // How many polls had been requested when this one began.
 };
 
 struct Vouched {

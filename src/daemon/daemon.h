@@ -1,4 +1,4 @@
-// cotime-host, put together.
+// The main thread of cotime-host. It starts the responders and the services.
 #pragma once
 
 #include "daemon/options.h"

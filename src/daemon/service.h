@@ -44,7 +44,7 @@ struct FoundAtStart {
   Nanos at{};                            // By CLOCK_BOOTTIME.
 };
 
-// It outlives the services. Its functions may be called from any thread.
+// What the daemon gives its services. It outlives them, and any thread may call its functions.
 struct ServiceContext {
   const Options& options;
   std::function<std::vector<GuestView>()> guests;
@@ -55,11 +55,12 @@ struct ServiceContext {
   FoundAtStart found;
   // Whether yet another guest may run on a lost region, out of the daemon's sight.
   std::function<bool()> may_have_more = [] { return false; };
-  // Undated while the reference is in trouble. Unlike a reading through a region, no guest can forge it.
+  // Reads the reference. The result has no date while the reference is in trouble. Unlike a reading through a
+  // region, no guest can forge it.
   std::function<records::Dated()> reference = [] { return records::Dated{}; };
 };
 
-// It runs from its construction to its destruction.
+// A service runs from its construction to its destruction.
 class Service {
  public:
   Service() = default;

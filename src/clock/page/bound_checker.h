@@ -88,7 +88,7 @@ class BoundChecker {
     std::optional<Stretch> wrong;
   };
 
-  // It must hear every change, in order.
+  // Call this for every change of terms, in order.
   [[nodiscard]] Finding check(const TermsChange& change);
 
   // No later finding takes back a generation before this one.
@@ -96,9 +96,9 @@ class BoundChecker {
     return open_ && !question_.inherited ? question_.since : unconfirmed_;
   }
 
-  // What the next page should ask, if the one with these `terms` were lost.
+  // The unconfirmed bounds that the next page should check, if the page with these `terms` were lost.
   [[nodiscard]] std::optional<Question> question_to_save(const Terms& terms, std::uint64_t scale) const;
-  // For that next page. It takes back no stamp and gives no bound.
+  // Takes over such a question from a lost page. It takes back no stamp and gives no bound.
   void inherit(Question question, std::uint64_t scale, RawTime now);
 
  private:
@@ -117,7 +117,7 @@ class BoundChecker {
   HostTime unconfirmed_from_{};
 
   bool open_ = false;
-  Question question_;  // While none is open, it has the start of the one that a drift would raise.
+  Question question_;  // While no question is open, this holds the start of the one that a drift would raise.
 };
 
 }  // namespace cotime::clock

@@ -63,18 +63,21 @@ struct ClockModel {
   // Rises when evidence is found false. The page then takes back the bounds since the last conclusive
   // exchange.
   std::uint32_t contradictions = 0;
-  // It rests on no evidence, and only runs on from the model before. It does not end the stairs after a
-  // marker.
+  // Set if this model rests on no evidence, and only runs on from the model before. It does not end the
+  // stairs after a marker.
   bool free_running = false;
-  // An assumption of the model before was withdrawn. If SYNCED now ends sooner, that counts as a disruption.
+  // Set if an assumption of the model before was withdrawn. If SYNCED now ends sooner, that counts as a
+  // disruption.
   std::uint8_t withdraws = 0;
-  // The operator lets it set the clock back. It counts only in the first model of an epoch.
+  // Set if the operator lets this model set the clock back. It counts only in the first model of an epoch.
   std::uint8_t by_consent = 0;
-  // The exchanges at `checked_at` were too slow to confirm the bounds before them.
+  // Set if the exchanges at `checked_at` were too slow to confirm the bounds before them.
   std::uint8_t inconclusive : 1 = 0;
-  // They left an edge of the bound resting on the envelope, so a slight error may have passed them.
+  // Set if those exchanges left an edge of the bound resting on the envelope. They may then have missed a
+  // slight error.
   std::uint8_t loose : 1 = 0;
-  // The last contradiction was slight, as a drift's is. It takes back what only loose exchanges confirmed.
+  // Set if the last contradiction was slight, as one from a drift is. It then takes back the bounds that only
+  // loose exchanges confirmed.
   std::uint8_t drifted : 6 = 0;
 };
 
@@ -92,7 +95,7 @@ struct Reading {
   return host_time(static_cast<std::int64_t>(catching_up ? std::min(slew, target) : std::max(slew, target)));
 }
 
-// A counter that went back leaves the clock at the model's start.
+// The clock's time at `now`. If the counter has gone back, this is the time at the model's start.
 [[nodiscard]] constexpr HostTime held_time(const ClockModel& model, RawTime now) {
   return time_at(model, std::max(now, model.slew.anchor));
 }
@@ -116,15 +119,15 @@ struct Reading {
   return {time, clamped, trusted && clamped <= kSyncedLimit ? model.ceiling : Status::kHoldover};
 }
 
-// The same clock, with nothing said of its error.
+// Returns a model with the same times and no bound.
 [[nodiscard]] constexpr ClockModel unbounded(ClockModel model) {
   model.bound = model.unchecked = {};
   model.ceiling = std::min(model.ceiling, Status::kHoldover);
   return model;
 }
 
-// Likewise, where nobody vouches for the counter. The bound is kept in `unchecked`, only so that the host's
-// time can still reveal a pause.
+// Like unbounded(), for a counter that nobody vouches for. The bound is kept in `unchecked`, only so that the
+// host's time can still reveal a pause.
 [[nodiscard]] constexpr ClockModel unvouched(const ClockModel& model) {
   ClockModel result = unbounded(model);
   result.unchecked = model.trusted_until == RawTime::max() ? model.bound : model.unchecked;

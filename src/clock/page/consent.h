@@ -8,8 +8,8 @@
 namespace cotime::clock {
 
 struct Consent {
-  bool clock = false;       // It may be set back, if it is far ahead.
-  bool handles = false;     // They go back to the clock, even if that is sound.
+  bool clock = false;       // The clock may be set back, if it is far ahead.
+  bool handles = false;     // Handles go back to the clock, even if that is sound.
   std::uint64_t heard = 0;  // The id of the last that came from the host. It stays when that has ended.
 
   [[nodiscard]] bool stands() const { return clock || handles; }
@@ -26,7 +26,7 @@ struct EpochNote {
   std::uint64_t timescale = 0;
   std::uint64_t generation = 0;    // A ceiling that names neither this nor the next is rubbish.
   std::uint64_t former = 0;        // The epoch of the lost files that this one goes on from, or 0.
-  Consent consent;                 // That `epoch` may end.
+  Consent consent;                 // The consent that `epoch` may end.
   std::uint64_t token = 0;         // Names the file without which that consent is void.
   std::uint64_t ceiling_file = 0;  // Tells that file from a copy.
 
@@ -39,7 +39,7 @@ struct EpochNote {
   friend bool operator==(const EpochNote&, const EpochNote&) = default;
 };
 
-// What the agent must not forget with its page, in a format of its own. Zeros say nothing.
+// State that the agent must keep even if its page is lost, in the agent's own format. All zeros means none.
 using SavedState = std::array<std::uint64_t, 96>;
 
 // The agent's parts of the two files.
@@ -71,7 +71,7 @@ struct CeilingArea {
 };
 static_assert(sizeof(CeilingArea) <= sizeof(CeilingFile::agent_area));
 
-// A death may have torn one of the two.
+// Reads the page's note, or else the ceiling's. An agent that died while writing may have torn one of them.
 [[nodiscard]] inline std::optional<EpochNote> note_in(const Page& page, const CeilingFile& ceiling) {
   const auto note = reinterpret_cast<const AgentArea*>(&page.agent_area)->note.read();
   return note ? note : reinterpret_cast<const CeilingArea*>(&ceiling.agent_area)->note.read();

@@ -11,24 +11,25 @@
 
 namespace cotime::clock {
 
-// A bend takes over this long after it is made. Even at half speed, no ceiling has got there by then.
+// A *bend* is a new model that continues the old one without a step. It takes over this long after it is
+// made. Even at half speed, no ceiling has reached that point by then.
 constexpr Nanos kLead = 4 * kQuantum;
 
 struct Entry {
   Terms terms;
   Retractions retractions;
   BoundChecker bound_checker;
-  std::optional<Stretch> found_wrong;  // By this very entry.
+  std::optional<Stretch> found_wrong;  // A stretch that this very entry has found wrong.
 };
 
 // The ceiling that puts `terms` in force in place of `ceiling`.
 [[nodiscard]] Cover cover_under(const Terms& terms, Cover ceiling);
 
-// The first entry of a page that owes nothing to another. Its clock is not set. `random` names its lineage.
+// The first entry of a page that follows no earlier page. Its clock is not set. `random` names its lineage.
 [[nodiscard]] Entry unset_entry(std::uint64_t random, const View& view);
 
-// The same, for a guest that has lost its page. The clock runs on from the top of the quantum of `least`,
-// with no bound. `timescale` is 0 if it is not known whose time that is.
+// The first entry for a guest that has lost its page. The clock runs on from the top of the quantum of
+// `least`, with no bound. `timescale` is 0 if it is not known whose time that is.
 [[nodiscard]] Entry adrift_entry(std::uint64_t random, const View& view, HostTime least, std::uint64_t epoch,
                                  std::uint64_t timescale);
 

@@ -8,8 +8,8 @@
 
 namespace cotime::clock {
 
-// What half speed takes away within the 3 s that recovery may take. A clock that is further ahead needs
-// consent.
+// The most that a clock may be ahead and still be slewed back. Running at half speed removes this much within
+// the 3 s that recovery may take. A clock that is further ahead needs consent.
 constexpr Nanos kMostAhead = std::chrono::seconds{1};
 
 // A private epoch is one handle's own. Its id has these top bits, and the rest is random.

@@ -17,9 +17,10 @@
 
 namespace cotime::clock {
 
-// Zeros if it cannot be read.
+// The kernel's boot id, or zeros if that cannot be read.
 [[nodiscard]] BootId this_boot() noexcept;
-// A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
+// Whether the file is in memory, and so must be of this boot. Such a file needs no boot id, which a sandbox
+// may hide and a container may replace.
 [[nodiscard]] bool is_in_memory(const platform::Descriptor& file) noexcept;
 
 [[nodiscard]] inline bool is_counter_of(const PageHeader& header, const struct stat& file) {
@@ -34,10 +35,10 @@ struct Unmap {
 using MappedFiles = std::unique_ptr<Files, Unmap>;
 
 struct Files {
-  // This process's own, and fixed once the files are attached.
+  // What this process knows about the files. It is not shared, and is fixed once the files are attached.
   struct Notes {
     Shared shared;                   // Its `lost` is the flag below.
-    mutable std::atomic<bool> lost;  // Zeros have taken the place of a file that was cut short, for one.
+    mutable std::atomic<bool> lost;  // Set, for example, when zeros replace a file that was cut short.
     std::byte* region = nullptr;     // These files' own, unless it is shared.
     platform::Access access = platform::Access::kRead;
     PageHeader header;  // As it was at the opening.
@@ -47,7 +48,7 @@ struct Files {
     struct stat region_file{};  // Zeros if its path did not lead to it.
     bool region_is_device = false;
     bool in_memory = false;          // The page's folder does not outlast a boot.
-    const Files* earlier = nullptr;  // Of the same handle.
+    const Files* earlier = nullptr;  // The files that the same handle had before.
     Trails trails;                   // Unless they are those of earlier files, or the agent's.
     Record settled;                  // On their page.
   };
@@ -66,7 +67,8 @@ struct Files {
   [[nodiscard]] int attach_ceiling(const char* path, platform::Access access,
                                    std::span<const platform::Descriptor> lent = {}) noexcept;
 
-  // For a reader that may no longer open the region or vmclock. False unless `earlier` has the very same.
+  // Uses the markers that `earlier` has mapped, for a reader that may no longer open the region or vmclock.
+  // False unless they are the very same files.
   [[nodiscard]] bool share_markers(const Files& earlier) noexcept;
 
   // Lets go of the files, but for those that `next` shares. Other threads may still be reading here, and find
@@ -91,7 +93,8 @@ struct Files {
   }
   [[nodiscard]] auto& claim() const { return in_region<records::Claim>(records::kClaimOffset); }
 
-  // The quick read spares itself a load. Where the markers are shared it finds zeros, and so gives way.
+  // Finds the host status at a fixed offset, which saves the quick read a load. If the markers are shared
+  // with earlier files it finds zeros, and the careful read takes over.
   [[nodiscard]] const records::HostStatus& own_host_status() const {
     return *reinterpret_cast<const records::HostStatus*>(&region[records::kHostStatusOffset]);
   }

@@ -32,34 +32,35 @@ class HandleState {
   struct Careful : Issued {
     ClockSnapshot seen;
     bool stands;          // The counter does not move this handle's clock.
-    bool lost;            // Its files are.
+    bool lost;            // The handle's files are lost.
     bool doubts = false;  // No marker may be able to reach it.
   };
 
   // With `doubts`, the handle has no bound from now until the agent publishes again.
   void read_carefully(const Shared& shared, Careful& result, bool doubts = false);
 
-  // The usual case: a bounded model, and nothing amiss. False in any other. `may_go_on` is asked while the
-  // agent is silent.
+  // The quick read, for the usual case of a bounded model and nothing amiss. It returns false in any other
+  // case. `may_go_on` is asked while the agent is silent.
   template <class Counter, class MayGoOn>
   [[nodiscard, gnu::always_inline]] bool read_quickly(
       const Page& page, Ceiling& ceiling, Latest& members_latest, const records::HostStatus& status,
       const records::VmclockPage& vmclock, const std::atomic<bool>& lost, const bool& member,
       const Counter& counter, MayGoOn may_go_on, Issued& result);
 
-  // For a handle that cannot touch its files at all.
+  // A reading at the handle's mark, for a handle that cannot touch its files at all.
   [[nodiscard]] Issued at_mark() const;
 
-  // At the opening. The clock has shown at least its ceiling, which the handle still has if its files go.
+  // Call this at the opening. The clock has reached at least its ceiling, and the handle remembers that even
+  // if its files are lost.
   void begin(const ClockSnapshot& first);
 
-  // For an observer, before any read.
+  // Gives an observer its trail. Call it before any read.
   void leave_trail_in(Trail* trail) { trail_ = trail; }
 
   // Ends `earlier`, and goes on from its mark and its count, on files whose terms are `first`.
   void take_over(HandleState& earlier, const Terms& first);
 
-  // By a consent, before any other thread has this state.
+  // Call this for a consent, before any other thread has this state.
   void release_if_far_ahead(const ClockSnapshot& first);
 
   [[nodiscard]] bool has_had_a_time() const { return mark().cover.present(); }
@@ -96,7 +97,8 @@ class HandleState {
     return lasts_[reinterpret_cast<std::uintptr_t>(thread) * 0x9E37'79B9'7F4A'7C15U >> (64 - kThreadBits)];
   }
 
-  // An observer shares it only among its threads.
+  // The word that holds the latest reading. All members share one. An observer's is shared only by its own
+  // threads.
   [[nodiscard, gnu::always_inline]] Latest& latest_for(bool member, Latest& members) {
     return member ? members : latest_;
   }

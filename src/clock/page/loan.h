@@ -17,8 +17,8 @@ namespace cotime::clock {
 // The socket beside the page.
 constexpr const char* kLenderSuffix = ".markers";
 
-// They reach a file that has been deleted, as no path does. Only the ceiling's is writable, and only a member
-// gets it. A loan leaves no gaps.
+// The descriptors that the agent lends. Unlike a path, they still reach a file that has been deleted. Only
+// the ceiling's is writable, and only a member gets that. A loan has them in this order, with no gaps.
 enum LentFile : std::uint8_t { kVmclock, kRegion, kCeiling };
 using LentFiles = std::array<platform::Descriptor, 3>;
 

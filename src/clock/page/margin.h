@@ -1,4 +1,4 @@
-// How long a model stays SYNCED with no more help.
+// Works out how long a model stays SYNCED if no more exchanges come.
 #pragma once
 
 #include <cmath>
@@ -34,7 +34,7 @@ constexpr Nanos kRoundingRoom{4};
   return std::min(model.target.anchor + last, model.trusted_until - Nanos{1});
 }
 
-// The same moment by the clock itself. Zero for a model that never says SYNCED.
+// The moment of synced_end(), as a time of the clock. Zero for a model that never says SYNCED.
 [[nodiscard]] inline HostTime synced_until(const ClockModel& model) {
   if (model.ceiling != Status::kSynced) return {};
   return host_time(static_cast<std::int64_t>(model.target.at(synced_end(model))));
@@ -49,7 +49,7 @@ constexpr Nanos kRoundingRoom{4};
   return kSyncedLimit - Nanos{static_cast<std::int64_t>(real(kSyncedLimit - first) * left * std::sqrt(left))};
 }
 
-// Likewise, from the model's start.
+// The same limit for `model` at `now`, counted from the model's start.
 [[nodiscard]] inline Nanos widest_error(const ClockModel& model, RawTime now) {
   const RawTime start = model.slew.anchor;
   return widest_error(reading_at(model, start).error, std::max(now, start) - start,

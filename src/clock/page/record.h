@@ -40,10 +40,11 @@ struct Confirmed {
   void note(const Entry& entry);
 };
 
-// For a page in force, whose `terms` have just been read.
+// The record of a page that is in force, and whose `terms` have just been read.
 [[nodiscard]] Record record_on(const Page& page, const Terms& terms);
 
-// For one that is lost: only those that an exchange has confirmed, since no agent takes them back any more.
+// The record of a lost page. It has only the generations that an exchange has confirmed, since no agent can
+// take the others back any more.
 [[nodiscard]] Record settled_on(const Page& page);
 
 }  // namespace cotime::clock

@@ -1,5 +1,5 @@
-// One consistent look at all that a clock's readers share. The library and the agent both take it. It makes
-// no system call, and waits for nobody.
+// Takes one consistent snapshot of all that a clock's readers share. The library and the agent both use it.
+// It makes no system call, and waits for nobody.
 #pragma once
 
 #include <atomic>
@@ -19,7 +19,7 @@ struct Shared {
   platform::Counter counter{0};
   const std::atomic<bool>* lost = nullptr;  // Set once one of the files is known to be.
   bool member = false;                      // The ceiling is mapped writable.
-  bool counts_marks = false;                // Every view has them. Only the agent needs that.
+  bool counts_marks = false;                // Every view gets the count of marks. Only the agent needs that.
   Latest* latest = nullptr;
   const Trails* trails = nullptr;
 };
@@ -32,12 +32,14 @@ struct ClockSnapshot {
   bool ended = false;  // The files are lost. The verdict is then held, and nothing has been written.
 };
 
-// A member raises or holds the ceiling as the verdict asks. It tries again only if somebody else has got on.
+// Fills in `seen`. A member also raises or holds the ceiling, as the verdict asks. It tries again only if
+// another thread has made progress meanwhile.
 void take_snapshot(const Shared& shared, ClockSnapshot& seen);
 
-// The dates of the markers are fetched only if the signal is not the one in `known`.
+// Reads the counter and the markers. It fetches the markers' dates only if the signal differs from the one in
+// `known`.
 [[nodiscard]] View view_of(const Shared& shared, const Markers& known);
-// If a marker in the `view` has no date for these `terms`.
+// Adds the observers' highest trail to the `view`, if a marker in it has no date for these `terms`.
 void add_trail(const Shared& shared, const Terms& terms, View& view);
 
 }  // namespace cotime::clock

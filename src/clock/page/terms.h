@@ -39,7 +39,7 @@ struct View {
   std::uint64_t marks = 0;  // How many markers have been completed.
   bool settable = false;    // The reference is known to be one that can be set.
   bool steady = false;      // The reference cannot be set. Only the agent asks.
-  Cover trail;              // The highest, if a marker lacks a date.
+  Cover trail;              // The observers' highest trail, if a marker lacks a date.
 };
 
 // A model, and what goes with it for as long as it is in force.
@@ -66,7 +66,7 @@ enum class Change : std::uint32_t {
 struct Terms {
   std::uint64_t generation = 0;  // It counts on through pages that succeed each other,
   std::uint64_t lineage = 0;     // from this one, which is random.
-  std::uint64_t consented = 0;   // The last that an operator's consent began, or 0.
+  std::uint64_t consented = 0;   // The last generation that an operator's consent began, or 0.
   Markers markers;               // The values that these terms account for.
   RawTime published_at{};
   HostTime host_seen{};     // The host's published time then.
@@ -99,7 +99,7 @@ struct Verdict {
   return Cover::of(verdict.reading.time, terms.generation, verdict.held);
 }
 
-// The same moment and the same truth, but at least `time`.
+// Raises the reading's time to at least `time`, and keeps its bound true.
 constexpr void lift(Reading& reading, HostTime time) {
   if (time <= reading.time) return;
   if (reading.error != kUnbounded) reading.error += time - reading.time;

@@ -11,9 +11,10 @@
 
 namespace cotime::clock {
 
-// The most between two polls for a new page. It is well under the time that a new agent takes to be SYNCED.
+// The longest time between two polls for a new page. It is well under the time that a new agent takes to be
+// SYNCED.
 constexpr Nanos kRetry = std::chrono::milliseconds{20};
-// With an agent that does not answer.
+// How long an opening waits for an agent that does not answer.
 constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
 constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
 
@@ -44,8 +45,8 @@ class Tracker {
     kFollowed,
   };
 
-  // For each careful `read` of `from`. It makes system calls only if the files are lost, if neither the agent
-  // nor the daemon is there to say so, or if the agent has yet to see a marker.
+  // Call this after each careful `read` of `from`. It makes system calls only if the files are lost, if
+  // neither the agent nor the daemon is there to say so, or if the agent has yet to see a marker.
   [[nodiscard]] Advice attend(const Files& from, const HandleState::Careful& read) noexcept;
 
  private:
@@ -54,7 +55,7 @@ class Tracker {
     std::string ceiling;
   };
 
-  // Also if the counter has gone back.
+  // True if `span` has passed, and also if the counter has gone back.
   [[nodiscard]] static bool has_passed(Nanos span, RawTime since, RawTime now) {
     return static_cast<std::uint64_t>((now - since).count()) >= static_cast<std::uint64_t>(span.count());
   }

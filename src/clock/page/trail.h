@@ -21,7 +21,7 @@ namespace cotime::clock {
 struct Trail {
   std::atomic<std::uint64_t> word;
 
-  // The caller must then look at the markers again.
+  // Raises the trail to `wanted`. The caller must then read the markers again.
   void raise(Cover wanted) noexcept;
 };
 
@@ -45,7 +45,7 @@ struct Roster {
 class Trails {
  public:
   Trails() = default;
-  // It takes kWrite to grant them.
+  // Attaches the trails. grant() needs them to be attached with kWrite.
   Trails(const Roster::Name& name, platform::Access access) noexcept;
   [[nodiscard]] static Trails make() noexcept;
 
@@ -56,7 +56,8 @@ class Trails {
 
   // The one that this process raises. It may be null.
   [[nodiscard]] Trail* own() const noexcept;
-  // Of those that were raised on the clock of these `terms`. Their users can make it wait for a page fault.
+  // The highest of the trails that were raised on the clock of these `terms`. Their users can make this call
+  // wait for a page fault.
   [[nodiscard]] Cover highest(const Terms& terms) const noexcept;
 
  private:

@@ -11,7 +11,7 @@
 
 namespace cotime::clock {
 
-// It has no bound, and a private epoch. Empty if anything else is amiss.
+// The reading has no bound, and a private epoch. It is empty if anything besides the region is amiss.
 [[nodiscard]] std::optional<cotime_reading> read_without_region(const std::filesystem::path& page);
 
 }  // namespace cotime::clock

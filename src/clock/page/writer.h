@@ -35,10 +35,10 @@ class Writer {
   // the counter has reached `deadline`.
   bool publish(const ClockModel& model, RawTime deadline = RawTime::max());
 
-  // The last stretch that was found wrong, once.
+  // Returns the last stretch that was found wrong. Each is returned only once.
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
 
-  // The one in force, or the last that was. Its generation is 0 if the page never had one for this Writer.
+  // The entry in force, or the last that was. Its generation is 0 if the page never had one for this Writer.
   [[nodiscard]] const Entry& entry() const { return entry_; }
 
   // The last that was sound.

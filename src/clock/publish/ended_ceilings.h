@@ -11,7 +11,7 @@ namespace cotime::clock {
 
 class EndedCeilings {
  public:
-  // It passes over a file that is not whole.
+  // Adds an ended ceiling's file, unless that is not whole.
   void add(const platform::Descriptor& file) try {
     if (ended_.emplace_front(file).lost) ended_.pop_front();
     // A handle that can never follow is most likely on the first.
@@ -20,7 +20,7 @@ class EndedCeilings {
     return;
   }
 
-  // To just below `ceiling`, so that no reading on the files in force is lower.
+  // Raises each ended ceiling to just below `ceiling`, so that no reading on the files in force is lower.
   void raise_below(Cover ceiling) const {
     const HostTime time = ceiling.foot() - kQuantum;
     for (const Ended& each : ended_) {

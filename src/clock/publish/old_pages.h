@@ -27,7 +27,8 @@ class OldPages {
 
   [[nodiscard]] Survivors& survivors() { return survivors_; }
 
-  // Forgets those that nobody has open. The caller has let go of them, and they have lost their own names.
+  // Whether anybody still has a lost file. It forgets the files that nobody has open. The caller must have
+  // let go of them, and they must have lost their own names.
   [[nodiscard]] bool are_in_use();
 
  private:

@@ -61,7 +61,7 @@ class PageOwner {
   // Ends the clock whose ceiling is at the path. Says how far that had got, and gives the ceiling's `note`.
   [[nodiscard]] std::optional<Reach> end_named(EpochNote& note);
 
-  // The last that had the path.
+  // The last ceiling's file that had the path.
   [[nodiscard]] const platform::Descriptor& ceiling() const { return lent_[kCeiling]; }
 
   // A consent stands only while an empty file does, its *token*. That is named by its inode and the time of
@@ -84,7 +84,7 @@ class PageOwner {
 
   // A blank page and ceiling, for the same counter as the last that were found or made.
   [[nodiscard]] MappedFiles draft();
-  // They take the place of the last, once they have an entry.
+  // Puts these files in place of the last ones. They must already have an entry.
   void install(const Files& files);
   [[nodiscard]] bool installed(const Files& files) const;
 
@@ -96,7 +96,8 @@ class PageOwner {
 
   // Writes the page's claim into its region, unless it is there. A VM's region is new after each restore.
   void claim(const Files& files, bool is_set);
-  // The part of that which says that the clock is set in this boot. The timing thread may call it.
+  // Writes only the part of the claim which says that the clock is set in this boot. The timing thread may
+  // call it.
   void name_boot(const Files& files) const;
 
   // Makes the folder, the lock and the socket again if they are gone. True if it had to.
@@ -108,7 +109,7 @@ class PageOwner {
   [[nodiscard]] bool is_of_this_boot(std::uint64_t name) const {
     return name == boot_ || name == former_boot_;
   }
-  // Names the counter too.
+  // Identifies this boot together with the page's counter.
   [[nodiscard]] std::uint64_t label(const PageHeader& page) const { return boot_ + page.counter_file; }
   [[nodiscard]] const Sources& sources() const { return sources_; }
 
@@ -131,7 +132,7 @@ class PageOwner {
   std::uint64_t bare_boot_;
   std::uint64_t former_boot_;
   std::uint64_t container_;
-  DiskNote boots_;             // Those in which the clock was set.
+  DiskNote boots_;             // The boots in which the clock was set.
   struct stat named_{};        // The last page of this agent's that had the path.
   platform::Descriptor page_;  // It leads to that page, but does not count as an opener.
   bool may_be_covered_ = true;

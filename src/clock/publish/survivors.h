@@ -1,4 +1,4 @@
-// Whether applications may have outlived every file of their clock, so that no lease can show them.
+// Decides whether applications may have outlived every file of their clock, so that no lease can show them.
 //
 // An agent that finds nothing is either at a fresh launch, or after a loss. It takes that for a loss whenever
 // the clock has been set in this boot, unless something shows that no application can be left.
@@ -21,16 +21,16 @@ class Survivors {
   // `sources` outlives this.
   Survivors(std::filesystem::path page, std::uint64_t boot, const Sources& sources);
 
-  // For an agent that has found no files, and has drafted the `next`. The clock `was_set` if the region or
-  // the state folder knows of this boot, and `was_here` if not in another container.
+  // Call this if the agent has found no files, and has drafted the `next`. The clock `was_set` if the region
+  // or the state folder knows of this boot. It `was_here` unless that was in another container.
   [[nodiscard]] bool are_possible(const Files& next, bool was_here, bool was_set);
 
-  // Leaves what the next agent needs for that. It does not wait for the disk.
+  // Saves what the next agent needs for are_possible(). It does not wait for the disk.
   void keep_note();
 
   // True once the daemon has seen their region come free, or a search, which takes root, has found none.
   [[nodiscard]] bool are_gone();
-  // After each loss, since what is under way says nothing of it.
+  // Call this after each loss of files, since a search that began earlier says nothing about that loss.
   void start_over();
 
  private:

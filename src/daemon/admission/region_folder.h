@@ -31,7 +31,8 @@ class RegionFolder {
   // Brings the port table up to date with the folder, and says whether it changed.
   bool refresh();
 
-  // So that a marker can be dated without the daemon, even in a region that has been cut short.
+  // Writes down which reference is served, so that a marker can be dated without the daemon, even in a region
+  // that has been cut short.
   void note_reference(std::uint64_t timescale, std::int64_t reference) const;
 
   [[nodiscard]] const PortTable& port_table() const { return port_table_; }
@@ -45,13 +46,13 @@ class RegionFolder {
 
   // The guests that have an entry in the folder, and are not served.
   [[nodiscard]] std::set<std::string> refused() const;
-  // Those that have none, but still have the region that was deleted.
+  // The guests that have no entry, but still map a region that was deleted.
   [[nodiscard]] std::set<std::string> stranded() const { return holders_.stranded(); }
 
  private:
   struct Changes {
     bool others = false;      // Entries that are no guest's.
-    bool everything = false;  // May have changed.
+    bool everything = false;  // Any entry may have changed.
     std::set<std::string> guests;
     std::set<std::string> inquiries;
   };

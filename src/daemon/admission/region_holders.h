@@ -18,7 +18,8 @@ namespace cotime::host {
 
 class RegionHolders {
  public:
-  // Call it before any thread. Each growth of a shared table of descriptors takes milliseconds.
+  // Grows the table of descriptors. Call it before starting any thread, because growing a table that threads
+  // share takes milliseconds.
   static void make_room();
 
   explicit RegionHolders(const std::filesystem::path& folder);
@@ -30,15 +31,16 @@ class RegionHolders {
   // Null if the daemon has too few descriptors to keep it.
   [[nodiscard]] std::shared_ptr<const platform::Descriptor> descriptor_of(const Member& member) const;
 
-  // Empty if the kernel will not say.
+  // Whether anybody but the daemon has this member's region. Empty if the kernel will not say.
   [[nodiscard]] std::optional<bool> is_held(const Member& member) const;
 
-  // The same for a starting agent, which will also ask the record about the guest's earlier regions.
+  // Like is_held(), for a starting agent, which will also ask the record about the guest's earlier regions.
   [[nodiscard]] std::optional<bool> inquire(const Member& member, regions::AllowList& record) const;
 
-  // For a region that has left the folder. The record lists it as lost until follow() finds it free.
+  // Call this when a region has left the folder. The record lists it as lost until follow() finds that nobody
+  // has it.
   void lose(const Member& member, regions::AllowList& record);
-  // For a record that has been made anew.
+  // Enters the lost regions in a record that has been made anew.
   void enter_losses(regions::AllowList& record) const;
   void follow(regions::AllowList& record);
 

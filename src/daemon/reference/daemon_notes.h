@@ -23,13 +23,15 @@
 
 namespace cotime::host {
 
-// Any thread may write it, with no wait and no system call. A write that is cut off spoils only itself.
+// One value in the notes. Any thread may write it, with no wait and no system call. A write that is cut off
+// spoils only its own copy.
 template <class T>
 class Note {
  public:
   void write(const T& value) { write(take_turn(), value); }
 
-  // A writer that takes its turn before it looks cannot pass an older finding off as the newest.
+  // Numbers a write in advance. If a writer takes its turn before it measures, an old measurement cannot
+  // replace a newer one.
   [[nodiscard]] std::uint64_t take_turn() { return ++turns_; }
   void write(std::uint64_t turn, const T& value) { copies_[turn % copies_.size()].write({turn, value}); }
 
@@ -48,7 +50,7 @@ class Note {
   };
 
   std::atomic<std::uint64_t> turns_;
-  std::array<transport::Checksummed<Numbered>, 16> copies_;  // More than both have responders.
+  std::array<transport::Checksummed<Numbered>, 16> copies_;  // More than the two processes have responders.
 };
 
 // What had been proved of a steered reference, against the host's counter.
@@ -73,7 +75,7 @@ struct SystemClockState {
   SystemClockModel model{std::nullopt};
   UtcDropoutCounter counter;
   HostTime sampled{};
-  HostTime boot{};                  // The host's, by the reference at the last sample.
+  HostTime boot{};                  // When the host booted, by the reference at the last sample.
   bool has_unknown_keeper = false;  // A program that cannot be asked has kept the system clock.
   records::Translation published;
 };
@@ -90,12 +92,12 @@ struct DaemonNotes {
 // a standby work together only if they agree on this.
 constexpr std::uint64_t kNotesLayout = (std::uint64_t{3} << 32) + sizeof(DaemonNotes);
 
-// For the daemon. Blank ones take the place of any from another boot. If the folder has no room, they are
-// only in memory.
+// Opens the notes for the daemon. Notes from another boot are replaced with blank ones. If the folder has no
+// room, the notes exist only in memory.
 [[nodiscard]] std::shared_ptr<DaemonNotes> open_notes(const std::filesystem::path& folder,
                                                       std::uint64_t boot);
 
-// For the standby, which has opened the file. Throws unless the daemon serves on those terms.
+// Maps the notes for the standby, which has opened the file. Throws unless the daemon serves on those terms.
 [[nodiscard]] std::shared_ptr<DaemonNotes> join_notes(const platform::Descriptor& file,
                                                       const std::filesystem::path& folder,
                                                       std::uint64_t terms);

@@ -11,7 +11,8 @@
 
 namespace cotime::host {
 
-// Of a comparison of clocks. A counter may move in steps of 10 ns, and each clock rounds in its own way.
+// The resolution of a comparison of two clocks. A counter may move in steps of 10 ns, and each clock rounds
+// in its own way.
 constexpr double kResolutionNs = 15;
 
 class Reference {
@@ -22,17 +23,19 @@ class Reference {
   // Negative if it cannot be read. The kernel's read is ordered after earlier loads.
   [[nodiscard]] HostTime now() const { return HostTime{try_read_clock(clock_).value_or(Nanos{-1})}; }
 
-  // The least of several tries. 0 for the kernel's clocks.
+  // How long a read takes, as the least of several tries. It is 0 for the kernel's clocks.
   [[nodiscard]] Nanos read_time() const { return read_time_; }
 
-  // For the main thread. A PTP device that was removed fails for good, so this opens its path again.
+  // Opens a PTP device's path again, because the descriptor of a device that was removed fails for good. Only
+  // the main thread may call it.
   void mend();
 
   [[nodiscard]] bool steered() const { return clock_ != CLOCK_MONOTONIC_RAW; }
 
   [[nodiscard]] bool settable() const { return steered() && clock_ != CLOCK_MONOTONIC; }
 
-  // It has an oscillator of its own, and the kernel does not steer it with the system clock.
+  // True for a PTP device. That has an oscillator of its own, and the kernel does not steer it with the
+  // system clock.
   [[nodiscard]] bool is_device() const { return !path_.empty(); }
 
   // As records::HostStatus::reference.
@@ -68,7 +71,7 @@ class Reference {
   News news_;
 };
 
-// For a main thread that finds the state changed.
+// Logs the reference's state. A main thread calls it when the state has changed.
 void log_reference(records::ReferenceState state);
 
 }  // namespace cotime::host

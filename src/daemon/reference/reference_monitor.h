@@ -16,16 +16,16 @@
 
 namespace cotime::host {
 
-// Between two polls of the daemon's main thread.
+// The time between two polls by the daemon's main thread.
 constexpr Nanos kTickPeriod = std::chrono::milliseconds{250};
 
-// The kernel announces a withdrawn TSC to no unprivileged program. Each poll costs a wake-up, which
-// is 0.2% of a core at this pace (journal/moving-tscs.md).
+// How often to check whether the kernel has withdrawn the TSC, which it announces to no unprivileged program.
+// The wake-ups cost 0.2% of a core at this rate (journal/moving-tscs.md).
 constexpr Nanos kMachinePollPeriod = std::chrono::milliseconds{50};
 
 [[nodiscard]] records::ReferenceState trouble_in(const platform::MachineNews& news);
 
-// For when a CPU has come online, which can move the TSCs of VMs.
+// Raises the VMs' markers. Call it when a CPU has come online, which can move their TSCs.
 void mark_vms(const std::filesystem::path& regions, const PortTable& port_table);
 
 class ReferenceMonitor {
@@ -37,11 +37,12 @@ class ReferenceMonitor {
   [[nodiscard]] bool wait(const platform::StopSignal& stop, Nanos end, int also) const;
   [[nodiscard]] bool stirred() const { return machine_.stirred(); }
 
-  // Tells the responders, `info` and each guest's HostStatus. `folder_is_quiet`: since the last poll, only
-  // guests' entries have changed in the folder of regions.
+  // Checks the machine and the reference, and passes the result to the responders, to `info` and to each
+  // guest's HostStatus. `folder_is_quiet` means that only guests' entries have changed in the folder of
+  // regions since the last poll.
   void poll(records::HostInfo& info, const PortTable& port_table, bool folder_is_quiet = false);
 
-  // What the time daemon has said of the system clock, for the next poll.
+  // Takes what the time daemon has said of the system clock. The next poll uses it.
   void hear(const SourceAnswers& answers);
 
   // Tells newcomers what the last poll found.

@@ -45,7 +45,8 @@ class ReferenceRate {
   // The least by which the rate between the last two samples differs from that.
   [[nodiscard]] double lag_ppm() const { return lag_ppm_; }
 
-  // It changes only in a trouble, and when the present rate turns out to be new, to be a slew or to last.
+  // The steering that guests must allow for. It changes only while the reference is in trouble, and when the
+  // present rate turns out to be new, to be a slew or to last.
   [[nodiscard]] double limit_ppm(double declared_ppm) const {
     return declared_ppm + std::max(departure_ppm_, slew_ppm_) / 2;
   }
@@ -60,7 +61,7 @@ class ReferenceRate {
   Measured present_;
   double lag_ppm_ = 0;
   Measured usual_;
-  double departure_ppm_ = 0;  // From the usual rate. 0 if the limit explains it.
+  double departure_ppm_ = 0;  // How far the rate is from the usual one. 0 if the limit explains it.
   double slew_ppm_ = 0;       // Likewise, from the lasting rate.
   Nanos usual_since_{};
   Nanos left_{};  // When the usual rate was last served.

@@ -29,7 +29,7 @@ namespace cotime::host {
 
 using records::ReferenceStanding;
 
-// Measured once, since that takes 8 ms, which each responder would otherwise add to a restart.
+// The TSC's scale. It is measured only once, since each responder would otherwise add 8 ms to a restart.
 [[nodiscard]] std::uint64_t measured_tick_scale();
 
 // The host's TSC, or the counter file that takes its place.
@@ -49,7 +49,7 @@ class ReferenceWatch {
   ReferenceWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults,
                  ReferenceStanding& standing);
 
-  // Gives the standing that this check leaves.
+  // Compares the reference with the counter once, and returns the reference's standing afterwards.
   [[nodiscard]] ReferenceStanding::Word check();
 
   // False for a hold-down after this watch learned of a trouble. Its proof began again then, and vouches for
@@ -80,8 +80,8 @@ class ReferenceWatch {
   Nanos daemon_needed_until_{};  // As records::Duty has its times.
 };
 
-// For a daemon's start. Raises the alarm for each guest that has been served a steered reference later than
-// the notes have evidence of, since nothing can then show that the reference has kept its limit meanwhile.
+// A starting daemon calls this. It raises the alarm of each guest that was served a steered reference after
+// the last evidence in the notes, since nothing can show that the reference kept its limit in that time.
 void alarm_unless_evidenced(const Reference& reference, const PortTable& port_table);
 
 }  // namespace cotime::host

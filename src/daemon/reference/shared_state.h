@@ -37,7 +37,7 @@ class SharedState {
 
  private:
   static constexpr std::uint64_t kPlaces =
-      2 * kWriters;  // Two each, so that none overwrites the present one.
+      2 * kWriters;  // Each writer has two, so that it never overwrites the present value.
 
   struct Versioned {
     std::uint64_t version;

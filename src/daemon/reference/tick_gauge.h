@@ -21,15 +21,15 @@ struct TscSample {
   std::uint64_t after = 0;
 };
 
-// The narrowest of several tries.
+// Takes several samples, and returns the one whose two TSC reads are closest together.
 [[nodiscard]] TscSample sample_tsc();
 
 class TickGauge {
  public:
   explicit TickGauge(const TscSample& first = sample_tsc()) : first_(first) {}
 
-  // It states nothing until only one ratio is left. It begins again if none is, or if the clock has not been
-  // `steady` on the TSC since the last call.
+  // Adds a sample. It returns no length until only one ratio fits all the samples. It begins again if none
+  // fits, or if the clock has not been `steady` on the TSC since the last call.
   [[nodiscard]] records::TickLength note(const TscSample& sample, bool steady);
 
  private:

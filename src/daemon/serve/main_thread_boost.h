@@ -1,4 +1,4 @@
-// Lends the daemon's main thread the least real-time priority while it is overdue.
+// Gives the daemon's main thread the least real-time priority while it is overdue.
 //
 // That thread admits guests, moves starved responders and answers the supervisor. A crowd that waits to be
 // admitted can starve it, and the kernel may wake it under a real-time task while another core is free. The
@@ -18,10 +18,10 @@ class MainThreadBoost {
   // Construct it on the main thread. Unless `permitted`, it does nothing.
   MainThreadBoost(bool permitted, HostTime now);
 
-  // For the main thread, in each pass of its loop.
+  // The main thread calls this in each pass of its loop.
   void note_pass(HostTime now);
 
-  // For the responders, every few milliseconds. It waits for nobody.
+  // The responders call this every few milliseconds. It begins or ends the boost, and never waits.
   void tend(HostTime now);
 
  private:

@@ -46,7 +46,7 @@ struct Port {
   std::uint16_t number = 0;
   std::uint16_t sync_id = 0;
   HostTime last_request{};
-  std::uint64_t requests_in_burst = 0;  // On its lane.
+  std::uint64_t requests_in_burst = 0;  // Counts only those on its lane.
   RoundCredit ring_credit;
   rounds::Appointment appointment;
 
@@ -104,7 +104,8 @@ class Ports {
     }
     return appointments_;
   }
-  // For when the other process has been taking the requests that pay for new bookings.
+  // Call this when the other process, the daemon or the standby, has been taking the requests that pay for
+  // new bookings.
   void forget_appointments() {
     for (Port* port : members_) port->appointment = {};
   }

@@ -2,8 +2,8 @@
 // the reference. None waits for another, so one that is preempted, hung or on a guest's own core is made up
 // for by the rest. It does not allocate, lock, log or touch a disk.
 //
-// The standby's only check the reference until the daemon is late. Both may then serve at once, which is
-// harmless.
+// The standby's responders only check the reference, until the daemon is late. Both processes may then serve
+// at once, which is harmless.
 #pragma once
 
 #include <atomic>
@@ -25,8 +25,8 @@ struct ResponderGroup {
   struct alignas(128) Slot {
     std::atomic<HostTime>
         listened;                 // Renewed every few microseconds while it listens, so it lapses by itself.
-    std::atomic<HostTime> wakes;  // While it sleeps.
-    std::atomic<int> core;        // Of its last turn.
+    std::atomic<HostTime> wakes;  // When it will wake, if it sleeps.
+    std::atomic<int> core;        // The core of its last turn.
     alignas(64) ResponderBoost boost;
   };
 
@@ -38,12 +38,12 @@ struct ResponderGroup {
   ReferenceStanding& standing = duty.standing;
   RequestClaims taken;
   std::array<Slot, kResponders> slots;
-  std::atomic<HostTime> published;   // The end of the last tick in which the time was.
+  std::atomic<HostTime> published;   // The end of the last tick in which the time was published.
   std::atomic<HostTime> relief_due;  // When the listener's turn ends, until another undertakes to come then.
-  std::atomic<bool> sweep_owed;      // Of every lane, once in each tick.
+  std::atomic<bool> sweep_owed;      // Every lane must be polled once in each tick.
   std::atomic<HostTime>
       kept_apart;  // When a guest last went unserved, and even a raised responder had to wait.
-  std::atomic<HostTime> out_of_reach;  // When one last stayed so, in spite of the calls.
+  std::atomic<HostTime> out_of_reach;  // When a guest last stayed unserved in spite of the calls.
 };
 
 // Whether the guest's rounds have found no responder for at least `time`.
@@ -96,13 +96,13 @@ class Responder {
   int priority_;
   ResponderBoost& boost_;
   HostTime started_ = group_.reference.now();
-  HostTime guests_asked_{};  // Whether they go unserved.
+  HostTime guests_asked_{};  // When it last checked whether guests go unserved.
   HostTime house_kept_{};
   HostTime last_fine_{};
   bool on_duty_ = !is_standby();
   Nanos latency_{};          // See rounds::Schedule.
-  int raised_turns_ = 0;     // The recent ones, since it last rose.
-  double kept_waiting_ = 0;  // The share of them for which it was.
+  int raised_turns_ = 0;     // The number of recent turns since it was last boosted.
+  double kept_waiting_ = 0;  // The share of those turns for which it waited for its core.
   rounds::Linger linger_;
   Nanos longest_linger_{};
   transport::Latest<DaemonReport> report_;

@@ -22,25 +22,26 @@ namespace cotime::host {
 // All but raised() and call() is for the responder's own thread.
 class ResponderBoost {
  public:
-  // Does nothing if the priority is refused.
+  // Boosts the responder. It does nothing if the kernel refuses the priority.
   void raise(HostTime now, Nanos time);
-  // Does nothing during a call, which would lift a thread that no longer gives way.
+  // Ends the boost. During a call it does nothing, since the caller would then raise a thread that no longer
+  // gives way.
   void fall();
   [[nodiscard]] bool raised() const { return state_ != State::kNormal; }
 
-  // A call ends it.
+  // Sleeps for that time, or until another responder calls this one.
   void sleep_for(Nanos time);
   // Puts off some answers to calls, each by another time, so that they fall into the gaps of any core.
   void scatter_answer();
-  // Since the last turn began, it has waited for its core so long in all, and so many times.
+  // Takes how long in all, and how often, the responder has waited for its core since its last turn began.
   void pay_for_gaps(HostTime now, Nanos waited, std::int64_t waits);
   // True if the turn answers a call.
   bool begin_turn(HostTime now, bool kept_waiting = false);
   // Call it every few microseconds of a turn. False once the turn must end.
   bool goes_on(HostTime now);
-  // At the latest. Zero if the turn is brief, or has no limit.
+  // The latest time at which the turn must end. Zero if the turn is brief, or has no limit.
   [[nodiscard]] HostTime turn_ends() const;
-  // Gives the earliest time at which the next may begin, but for a call.
+  // Returns the earliest time at which the next turn may begin, unless it answers a call.
   [[nodiscard]] HostTime end_turn(HostTime now);
 
   // Gives the responder that priority for one short turn. False if it is not raised, was called of late, or
@@ -70,7 +71,7 @@ class ResponderBoost {
   HostTime turn_began_{};
   HostTime gave_way_{};
 
-  // For whoever has set kBeingCalled.
+  // Only the thread that has set kBeingCalled may use these.
   HostTime last_call_{};
   std::uint16_t calls_ = 0;
 };

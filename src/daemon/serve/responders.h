@@ -22,7 +22,7 @@ class Responders {
 
   // For the main thread.
   void adopt(const PortTable& port_table);
-  // False if none has run since the last call, or one has hung.
+  // Returns false if no responder has run since the last call, or if one has hung.
   [[nodiscard]] bool supervise();
 
   // For any thread.
@@ -39,7 +39,7 @@ class Responders {
     std::uint64_t beats = 0;
     Steady::time_point moved = Steady::now();
     Steady::time_point roams_until;
-    int idle_polls = 0;  // Since it last moved.
+    int idle_polls = 0;  // The polls since `beats` last rose.
   };
 
   void place();
@@ -47,7 +47,7 @@ class Responders {
 
   int priority_;  // The highest that they may take.
   ResponderGroup group_;
-  std::uint64_t earlier_alarms_;  // Than this process knows of.
+  std::uint64_t earlier_alarms_;  // The alarms from before this process began.
   std::vector<std::unique_ptr<Responder>> responders_;
   std::array<Progress, kResponders> progress_;
   std::vector<std::jthread> threads_;

@@ -19,7 +19,8 @@ class RingWatcher {
 
   explicit RingWatcher(RequestClaims& taken) : taken_(taken) {}
 
-  // What was sent before the daemon came has no known arrival, and its sender has given up.
+  // Starts to watch `ring`. Messages that are already in it are skipped: their arrival times are unknown, and
+  // their senders have given up.
   void attach(transport::RingRegion& ring) {
     ring_ = &ring;
     if (taken_.ring.exchange(&ring) == &ring) return;
@@ -78,7 +79,7 @@ class RingWatcher {
 
   RequestClaims& taken_;
   transport::RingRegion* ring_ = nullptr;
-  std::size_t requests_ = 0;  // In the queue.
+  std::size_t requests_ = 0;  // The number of time requests in the queue.
   boost::circular_buffer<platform::QueuedMessage> queue_{kCapacity};
   std::uint64_t overflows_ = 0;
 };

@@ -32,20 +32,19 @@ class Server {
 
   void adopt(const PortTable& port_table);
 
-  // It is not idle again until it has looked at each expected guest's lane.
+  // After this, the server is not idle until it has polled each expected guest's lane.
   void begin_sweep();
 
   // Polls and serves for a microsecond or so. `now` is the reference, freshly read.
   void work(HostTime now);
 
   [[nodiscard]] Ports& ports() { return ports_; }
-  // Whether it has looked at each expected guest's lane, and no guest is in the middle of a
-  // burst.
+  // True if it has polled each expected guest's lane, and no guest is in the middle of a burst.
   [[nodiscard]] bool idle(HostTime now) const;
   [[nodiscard]] HostTime last_reply() const { return last_reply_; }
   [[nodiscard]] bool holds_request() const { return ring_.holds_request() || faults_.holds_message(); }
 
-  // Its share of the fields.
+  // Fills in only the fields that a server counts.
   [[nodiscard]] DaemonReport report() const;
 
  private:

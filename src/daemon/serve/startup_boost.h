@@ -12,7 +12,8 @@ namespace cotime::host {
 
 class StartupBoost {
  public:
-  // For the calling thread. It does nothing if `wanted` is 0, or the operator has chosen another policy.
+  // Boosts the calling thread. It does nothing if `wanted` is 0, or if the operator has chosen another
+  // scheduling policy.
   explicit StartupBoost(int wanted);
   StartupBoost(const StartupBoost&) = delete;
   StartupBoost& operator=(const StartupBoost&) = delete;

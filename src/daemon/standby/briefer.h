@@ -20,9 +20,10 @@ class Briefer {
  public:
   Briefer(const Options& options, const Reference& reference, const RegionFolder& folder);
 
-  // For the main thread, when the guests have changed.
+  // The main thread calls this when the guests have changed.
   void follow(const RegionFolder& folder);
-  // For the main thread, after each poll of the reference. It also mends the socket.
+  // The main thread calls this after each poll of the reference. It also makes the socket again if that is
+  // lost.
   void tick();
 
  private:
@@ -38,7 +39,7 @@ class Briefer {
   struct Told {
     platform::Descriptor socket;
     std::set<std::uint64_t> serials;
-    std::weak_ptr<const Guests> guests;  // In full.
+    std::weak_ptr<const Guests> guests;  // The last set that it has been sent in full.
     Terms terms;
   };
 
@@ -50,7 +51,7 @@ class Briefer {
   std::mutex mutex_;  // For the next two.
   std::shared_ptr<const Guests> guests_;
   Terms terms_;
-  std::optional<Told> standby_;  // The last to have called.
+  std::optional<Told> standby_;  // The standby that connected last.
   monitor::Trouble refusal_;
   std::optional<platform::Listener> listener_;
 };

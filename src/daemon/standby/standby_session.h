@@ -25,7 +25,8 @@ class StandbySession {
   // True once a daemon has begun to serve on other terms, or with other notes.
   [[nodiscard]] bool is_over() const;
 
-  // Does what the daemon's main thread must do for bounds to stay true, and decides nothing.
+  // Makes those checks of the daemon's main thread that keep bounds true. It leaves every decision to the
+  // daemon.
   void poll();
   [[nodiscard]] Responders& responders() { return *responders_; }
 

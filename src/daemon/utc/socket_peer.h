@@ -12,7 +12,7 @@
 
 namespace cotime::host {
 
-// Also true if this user may not look.
+// Whether something is at `path`. It is also true if this user has no permission to find out.
 [[nodiscard]] bool is_there(const std::string& path);
 
 // Each dialogue has a socket of its own, so that no late reply passes for a fresh one.

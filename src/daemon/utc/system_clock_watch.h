@@ -1,4 +1,4 @@
-// Looks at the system clock, and gives each guest's applications the translation to UTC and TAI.
+// Samples the system clock, and gives each guest's applications the translation to UTC and TAI.
 #pragma once
 
 #include <atomic>
@@ -19,17 +19,17 @@ class SystemClockWatch {
   SystemClockWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults,
                    std::shared_ptr<SourceAnswers> answers);
 
-  // For the responders, one of which should call it every kSamplePeriod. It neither waits nor makes a system
-  // call.
+  // One of the responders should call this every kSamplePeriod. It neither waits nor makes a system call.
   void keep(HostTime now, const PortTable& port_table);
 
-  // In place of keep(), while the reference has an alarm.
+  // Call this in place of keep() while the reference has an alarm.
   void break_off(const PortTable& port_table);
 
-  // Likewise, while the daemon keeps the translations and this is its standby.
+  // A standby calls this in place of keep() while the daemon keeps the translations.
   void stand_by(HostTime now) { static_cast<void>(writer_state_.hear_source(now)); }
 
-  // For one other thread, now and then: passes on the kernel's report. The daemon's also logs the alarms.
+  // One other thread calls this now and then, to pass on the kernel's report. In the daemon it also logs the
+  // alarms.
   void tend();
 
   // For any thread. Empty until the second sample.

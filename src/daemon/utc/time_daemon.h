@@ -16,7 +16,7 @@ namespace cotime::host {
 
 class TimeDaemon {
  public:
-  // Its answer to a question says more of what the kernel's figures mean.
+  // Takes the time daemon's answer to a query, which helps to interpret the kernel's figures.
   void hear(const records::TimeSource& source) { source_ = source; }
 
   // The kernel adds nothing for a suspend, so a stated error is void until the time daemon states another.

@@ -27,13 +27,13 @@ struct UtcDropout {
   }
 };
 
-// Each daemon goes on from the last one's.
+// The count of dropouts, and the latest of them. Each daemon continues from the last daemon's.
 struct UtcDropouts {
   std::uint64_t count = 0;
   std::array<UtcDropout, 8> recent{};
   std::uint64_t first_daemon = 0;  // Drawn by the one with which the count began.
   std::uint64_t timescale = 0;     // Of each `began`.
-  HostTime boot{};                 // The host's, as the reference now has it.
+  HostTime boot{};                 // When the host booted, by the reference as it is now.
 
   [[nodiscard]] const UtcDropout& numbered(std::uint64_t number) const {
     return recent[number % recent.size()];
@@ -59,7 +59,7 @@ class UtcDropoutCounter {
  private:
   UtcDropouts dropouts_;
   std::optional<records::Translation> synced_;  // The last one, if it was SYNCED.
-  Nanos moved_{};                               // The reference, since that one.
+  Nanos moved_{};                               // How far the reference has been moved since that one.
   bool inherited_ = false;
 };
 

@@ -51,7 +51,7 @@ struct Message {
   friend bool operator==(const Message&, const Message&) = default;
 };
 
-// One poll of a timed message. Its sender's stamp, plus the correction, is earlier than `at`.
+// One sample of a timed message's arrival. Its sender's stamp, plus the correction, is earlier than `at`.
 template <class Time>
 struct ArrivalSample {
   Time at{};

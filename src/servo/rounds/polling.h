@@ -1,5 +1,5 @@
-// When a responder looks for requests. No I/O and no clock, so cotime-host, virtual time and the tests share
-// it.
+// Decides when a responder that sleeps wakes to poll for requests. It does no I/O and reads no clock, so
+// cotime-host, virtual time and the tests share it.
 //
 // On a full host a guest comes milliseconds after its booking, and a responder that spun until then would
 // have used up its share of the CPU just as the guest came. So it polls, and sleeps in between, while the
@@ -51,7 +51,7 @@ struct Schedule {
   // CPU polls less often, and then gets its turns on time.
   Nanos latency{};
 
-  // When somebody must look next, if somebody looks at `after`. It is about the next tick at the latest.
+  // When some responder must poll next, if one polls at `after`. That is about the next tick at the latest.
   [[nodiscard]] HostTime next_poll(HostTime after) const;
   [[nodiscard]] bool listens(HostTime now) const { return next_poll(now) < now + kShortestSleep; }
   // Whether a guest is late, but not yet by so much that it must be paused or dead.

@@ -1,4 +1,5 @@
-// A host's guest count: how many guests it had, and when. It is stored like a guest's record.
+// How many guests a host had, and when. The manual calls this the roll, which is also its file's name. It is
+// stored like a guest's record.
 //
 // No guest's own files can show that another's are missing. So a verdict on all guests holds only where the
 // logs have as many as the guest count, whatever a disk refused, a restore took back or an operator deleted.
@@ -14,7 +15,7 @@ namespace cotime::events {
 
 [[nodiscard]] std::filesystem::path guest_count_file(const std::filesystem::path& logs);
 
-// For the guest count: so many guests were on the host in some part of that period. The date at which the
+// A sample which says that so many guests were on the host in some part of that period. The date at which the
 // host `booted` tells the passes of the system clock apart.
 [[nodiscard]] GuestSample count_sample(const Period& period, std::size_t guests,
                                        Nanos booted = utc_now() - read_clock(CLOCK_BOOTTIME));
@@ -23,7 +24,8 @@ namespace cotime::events {
 [[nodiscard]] GuestSample count_sample_by_folder(const Period& period, std::size_t guests,
                                                  Nanos booted = utc_now() - read_clock(CLOCK_BOOTTIME));
 
-// No region has come or gone since then, whether or not a daemon ran. Ask after counting them.
+// The time since which no region has come or gone, whether or not a daemon ran. Ask after counting the
+// regions.
 [[nodiscard]] Nanos unchanged_since(const std::filesystem::path& regions);
 
 // The parts of `window` in which the host may have had more guests than those whose `stays` are given. The
