@@ -56,7 +56,7 @@ class Statistics {
   void count_sample(const ptp::Sample& sample);
 
   // An earlier round, in which this one sample confirmed the model that readers kept. `later` is what the
-  // next round to look at the page has met.
+  // next round to check the page has met.
   void count_spot_check(const ptp::Sample& sample, const Circumstances& later);
 
   // `before` is the model that readers had until `next` took over.

@@ -148,7 +148,8 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
     machine_.synchronizer().adopt(offer.calibration);
   const bool found = disrupted();
   // The round's samples may be from beyond a marker too, and there is no page to publish on.
-  if (!writer_.has_looked()) return machine_.on(rounds::Published{published_time(), writer_.counter().now()});
+  if (!writer_.has_checked())
+    return machine_.on(rounds::Published{published_time(), writer_.counter().now()});
   faults_.took_snapshot(platform::SnapshotPoint::kBeforeSteering);
   return machine_.on(rounds::Checked{found, writer_.current(), writer_.next_switch()});
 }
@@ -208,14 +209,14 @@ void TimingLoop::count_samples() {
 
 // What else a round looks at can wait for the next model, as it waits for the next round of a slow guest.
 bool TimingLoop::may_skim() {
-  const bool published = writer_.has_looked() && !circumstances_.dropped;
+  const bool published = writer_.has_checked() && !circumstances_.dropped;
   if (!published || round_.disruption != Disruption::kNone || !writer_.has_same_markers()) return false;
   follow_host();
   return machine_.may_skim(round_.host, assurances_, writer_.counter().now());
 }
 
 void TimingLoop::begin_round() {
-  if (writer_.has_looked()) round_.disruption = Disruption::kNone;  // Otherwise it has yet to be counted.
+  if (writer_.has_checked()) round_.disruption = Disruption::kNone;  // Otherwise it has yet to be counted.
   nonces_left_ = 0;  // A guest that is restored from a saved state must not use them a second time.
   circumstances_.has_stragglers = writer_.has_stragglers();
 

@@ -17,6 +17,22 @@ void hand_on(const Page& from, Page& to) {
   to.consent_as_of = from.consent_as_of;
 }
 
+// Handles may be standing at a marker that came in an outage of the daemon, and must not wait for the daemon
+// to return. So the marker's date can start a clock, unless it is old or the host has consented to another
+// timescale.
+std::optional<Reach> reach_of_marker(const View& view, const Files& files) {
+  const records::Dated& date = view.marked;
+  const std::uint64_t consented = files.host_status().consented_timescale.load();
+  const bool binds = date.timescale != 0 && (consented == 0 || consented == date.timescale);
+  if (!binds || date.time < view.host.time) return std::nullopt;
+  return Reach{date.time, date.timescale, date.timescale};
+}
+
+bool has_another_counter(const PageHeader& old, const PageHeader& next) {
+  return next.counter_file != old.counter_file ||
+         (old.counter_device != 0 && next.counter_device != old.counter_device);
+}
+
 }  // namespace
 
 Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
@@ -52,57 +68,86 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
   calls_for_mending_ |= !owner_.has(*files_);
 }
 
-// For an agent that finds the files lost.
+// What the files at the page's path still said as they were ended.
+struct Publisher::Leftovers {
+  std::optional<LostClock> clock;  // From the page.
+  std::optional<Reach> reach;      // From the ceiling's file,
+  EpochNote note;                  // as is this.
+  bool is_watched = false;         // One of the two files will show whether a handle still has them.
+};
+
+// For an agent that finds the files lost as it starts. The new clock goes on from the old page's model if
+// that is still there, and otherwise starts over.
 void Publisher::replace(PageOwner::Found& found) {
   MappedFiles next = owner_.draft();
-  std::optional<LostClock> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
-  EpochNote note;
-  std::optional<Reach> reach = owner_.end_named(note);
-  bool is_watched = leave_behind(note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino);
-  // If the clock has been at another path since, these files say nothing of its time or its handles.
-  if (former_boot() != boot() &&
-      (found.files ? next->claim().page != found.files->notes.header.claim : note.boot == boot())) {
-    remains.reset();
-    reach.reset();
-    note = {.token = owner_.keep_token(false)};
-    is_watched = false;
+  Leftovers left = end_found_files(found, *next);
+
+  // A page that is behind its ceiling is an older copy, which has been written back.
+  const bool is_outdated =
+      left.clock && found.has_ceiling && left.note.generation > left.clock->entry.terms.generation;
+  if (left.clock && !is_outdated) {
+    hand_on(found.files->page, next->page);
+    if (left.clock->entry.terms.is_set())
+      return go_on_from(std::move(next), *left.clock, left.reach, found.has_region);
   }
-  // The page is then an older copy, which has been written back.
-  const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
-  if (remains && !outdated) hand_on(found.files->page, next->page);
-  if (remains && !outdated && remains->entry.terms.is_set()) {
-    if (reach && reach->time > remains->ceiling.top()) remains->ceiling = Cover::of(reach->time, 0);
-    if (!found.has_region) {
-      remains->view.markers.signal = {0};
-      lift_to_reference(*remains, *next);
-    }
-    return succeed(std::move(next), *remains, found.has_region);
-  }
+
   inherited_ = {};
-  adopt(note);
-  saved_state_ = inherited_state_ = reach ? reach->saved_state : SavedState{};
-  const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
-  const bool recalled = look_back(*next, reach || found.is_trace || destroyed, is_watched);
-  // Only the handles are left of the clock that a consent was given for.
-  if (!reach && owner_.token() != 0 && recalled) note_.consent = {.clock = true, .handles = true};
-  start_over(std::move(next), reach);
+  adopt(left.note);
+  saved_state_ = inherited_state_ = left.reach ? left.reach->saved_state : SavedState{};
+  const bool page_was_destroyed = left.clock && (is_outdated || left.clock->entry.terms.generation == 0);
+  const bool has_trace = left.reach || found.is_trace || page_was_destroyed;
+  const bool may_have_had_time = recall_earlier_clock(*next, has_trace, left.is_watched);
+  // A token shows that a consent stood. Only the handles are left of the clock that it was given for.
+  if (!left.reach && owner_.token() != 0 && may_have_had_time)
+    note_.consent = {.clock = true, .handles = true};
+  start_over(std::move(next), left.reach);
 }
 
-// What may have come before the `next` files. With `traced`, the clock's folder shows that something did.
-// False if the region and the state folder deny it.
-bool Publisher::look_back(Files& next, bool traced, bool is_watched) {
-  const std::uint64_t last = SavedClock::in(next).read().value_or(SavedClock{}).timescale;
-  const std::uint64_t hosts = view_of(next.notes.shared, {{0}}).host.timescale;
-  is_new_container_ = !traced && hosts != 0 && hosts != last && owner_.is_in_a_new_container(next);
+Publisher::Leftovers Publisher::end_found_files(const PageOwner::Found& found, const Files& next) {
+  Leftovers left;
+  if (found.files) left.clock = writer_->end();
+  left.reach = owner_.end_named(left.note);
+  const bool ceiling_is_theirs = left.note.ceiling_file == platform::facts_of(owner_.ceiling()).st_ino;
+  left.is_watched = leave_behind(ceiling_is_theirs);
+
+  // If the clock has been at another path since, these files say nothing of its time or its handles.
+  if (former_boot() == boot()) return left;
+  const bool are_superseded =
+      found.files ? next.claim().page != found.files->notes.header.claim : left.note.boot == boot();
+  if (!are_superseded) return left;
+  return {.note = {.token = owner_.keep_token(false)}};
+}
+
+// The new clock must start no lower than anything that a reader of the lost one may have seen.
+void Publisher::go_on_from(MappedFiles next, LostClock& remains, const std::optional<Reach>& reach,
+                           bool has_region) {
+  if (reach && reach->time > remains.ceiling.top()) remains.ceiling = Cover::of(reach->time, 0);
+  if (!has_region) {
+    remains.view.markers.signal = {0};
+    lift_to_reference(remains, *next);
+  }
+  succeed(std::move(next), remains, has_region);
+}
+
+// Works out whether a clock came before the `next` files, and whether it may still have handles. With
+// `has_trace`, the clock's folder shows that one did. False if the region and the state folder deny it.
+bool Publisher::recall_earlier_clock(Files& next, bool has_trace, bool is_watched) {
+  const std::uint64_t saved_timescale = SavedClock::in(next).read().value_or(SavedClock{}).timescale;
+  const std::uint64_t hosts_timescale = view_of(next.notes.shared, {{0}}).host.timescale;
+  const bool has_new_timescale = hosts_timescale != 0 && hosts_timescale != saved_timescale;
+  is_new_container_ = !has_trace && has_new_timescale && owner_.is_in_a_new_container(next);
   if (is_new_container_) SavedClock::in(next).write({});
+
+  // If the state folder is silent, it is safer to presume that there was a clock.
   const std::optional<bool> recalled = owner_.recalls_a_time(next);
-  had_time_ = traced || recalled.value_or(true);
-  presumes_a_time_ = !traced && !recalled.has_value();
-  has_lost_its_notes_ = traced && recalled == false && next.claim().boot == 0;
-  const bool was_set = recalled.value_or(false);
-  if (!is_watched &&
-      old_pages_.survivors().are_possible(next, had_time_ && owner_.had_applications(next), was_set))
-    old_pages_.watch({});
+  had_time_ = has_trace || recalled.value_or(true);
+  presumes_a_time_ = !has_trace && !recalled.has_value();
+  has_lost_its_notes_ = has_trace && recalled == false && next.claim().boot == 0;
+
+  if (!is_watched) {
+    const bool was_here = had_time_ && owner_.had_applications(next);
+    if (old_pages_.survivors().are_possible(next, was_here, recalled.value_or(false))) old_pages_.watch({});
+  }
   return recalled.value_or(true);
 }
 
@@ -128,33 +173,31 @@ bool Publisher::leave_behind(bool ceiling_is_theirs) {
 void Publisher::start_over(MappedFiles next, std::optional<Reach> reach) {
   const View view = view_of(next->notes.shared, {{0}});
   const auto saved_clock = SavedClock::in(*next).read();
+  const bool is_ours = saved_clock &&
+                       owner_.is_of_this_boot(saved_clock->label - next->notes.header.counter_file) &&
+                       saved_clock->epoch != 0;
   // An old copy of the region fits no ceiling. With no ceiling, the host's consent is used by starting
   // afresh.
-  const bool ours = saved_clock &&
-                    owner_.is_of_this_boot(saved_clock->label - next->notes.header.counter_file) &&
-                    saved_clock->epoch != 0;
-  const bool counts = ours && (reach ? note_.generation - saved_clock->generation <= 1
-                                     : next->host_status().consented_timescale.load() == 0);
-  if (counts) {
+  const bool uses_saved_clock = is_ours && (reach ? note_.generation - saved_clock->generation <= 1
+                                                  : next->host_status().consented_timescale.load() == 0);
+  if (uses_saved_clock) {
     const HostTime time = saved_clock->time_at(view, next->notes.header.tick_scale);
     if (!reach) reach = {time, saved_clock->epoch, saved_clock->timescale};
     reach->time = std::max(reach->time, time);
   }
   if (!reach) next->page.consent.store(next->host_consent().load());
-  if (ours) next->page.consent_as_of = saved_clock->generation;
-  // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
-  const records::Dated& date = view.marked;
-  const std::uint64_t consented = next->host_status().consented_timescale.load();
-  const bool binds = date.timescale != 0 && (consented == 0 || consented == date.timescale);
-  if (had_time_ && !is_new_container_ && !reach && binds && date.time >= view.host.time)
-    reach = {date.time, date.timescale, date.timescale};
+  if (is_ours) next->page.consent_as_of = saved_clock->generation;
+
+  const std::optional<Reach> at_marker = reach_of_marker(view, *next);
+  if (had_time_ && !is_new_container_ && !reach) reach = at_marker;
   if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
+
   Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),
                              reach->timescale);
-  if (counts) {
+  if (uses_saved_clock) {
     if (saved_clock->question && saved_clock->markers == view.markers)
       first.bound_checker.inherit(*saved_clock->question, next->notes.header.tick_scale, view.counter);
-    // The lost files may be out of reach. A marker makes their readers look at the claim.
+    // The lost files may be out of reach. A marker makes their readers check the claim.
     owner_.claim(*next, false);
     const transport::UnplugGuard guard;
     first.terms.markers.signal = next->host_status().change_marker(view.markers.signal);
@@ -195,50 +238,71 @@ RawTime Publisher::vouch_for_region() {
   return RawTime::min();
 }
 
+// The timing thread leaves out its publications while this holds the lock. So the slow work of making files
+// is done without it.
 bool Publisher::mend(const std::filesystem::path& region) {
   const bool moves = owner_.moves_to(*files_, region);
   std::unique_lock mending(mending_);
   stranded_ = stranded_ || moves;
   if (caught_up_) retired_.clear();
-  if (note_.consent.stands()) {  // Its token may have been deleted.
-    note_.token = 0;
-    keep_note();
-  }
-  const bool broken = stranded_ || writer_->lost() || files_->notes.lost;
+  renew_token();
+  const bool is_known_lost = stranded_ || writer_->lost() || files_->notes.lost;
   bool is_set = writer_->entry().terms.is_set();
   heed_late_answer();
   mending.unlock();
 
   const bool mended = owner_.mend();
   if (region.empty()) return mended;
-  const bool lost = broken || !owner_.has(*files_) || files_->claim().page == records::Claim::kCutShort;
+
+  const bool lost =
+      is_known_lost || !owner_.has(*files_) || files_->claim().page == records::Claim::kCutShort;
   if (lost) {
     MappedFiles next = owner_.draft();
     mending.lock();
-    const PageHeader& old = files_->notes.header;
-    // A marker may have gone to another vmclock, as to another region.
-    const bool claimed = files_->claim().page == old.claim && files_->claim().put_back != old.claim &&
-                         next->notes.header.vmclock_file == old.vmclock_file;
-    hand_on(files_->page, next->page);
-    LostClock remains = writer_->end();
-    if (owner_.installed(*files_)) leave_behind(true);
-    note_.token = 0;  // It may have gone with them.
-    if (next->notes.header.counter_file != old.counter_file ||
-        (old.counter_device != 0 && next->notes.header.counter_device != old.counter_device))
-      change_counter(remains, *next);
-    // Readers of a region that has only been replaced still see its markers.
-    if (!stranded_ && !claimed) remains.view.markers.signal = {0};
-    if (!claimed) lift_to_reference(remains, *next);
-    succeed(std::move(next), remains, claimed && !stranded_);
+    move_to(std::move(next));
     is_set = writer_->entry().terms.is_set();
     mending.unlock();
   }
-  if (!owner_.installed(*files_) && (is_set || !had_time_)) owner_.install(*files_);
-  if (owner_.installed(*files_)) {
-    owner_.claim(*files_, is_set);
-    has_stragglers_ = old_pages_.are_in_use();
-  }
+  install_and_claim(is_set);
   return mended || lost;
+}
+
+// A consent is void without its token, which may have been deleted. With no token noted, keep_note() checks
+// the file and makes it again.
+void Publisher::renew_token() {
+  if (!note_.consent.stands()) return;
+  note_.token = 0;
+  keep_note();
+}
+
+// For a running agent whose files are lost. Ends them, and goes on with the same clock in the `next`.
+void Publisher::move_to(MappedFiles next) {
+  const PageHeader& old = files_->notes.header;
+  // Otherwise a marker may have gone to another region or another vmclock, where the old page missed it.
+  const bool saw_every_marker = files_->claim().page == old.claim && files_->claim().put_back != old.claim &&
+                                next->notes.header.vmclock_file == old.vmclock_file;
+  hand_on(files_->page, next->page);
+  LostClock remains = writer_->end();
+  if (owner_.installed(*files_)) leave_behind(true);
+  note_.token = 0;  // It may have gone with them.
+
+  if (has_another_counter(old, next->notes.header)) change_counter(remains, *next);
+  if (!saw_every_marker) {
+    // Readers of a region that has only been replaced still see its markers.
+    if (!stranded_) remains.view.markers.signal = {0};
+    lift_to_reference(remains, *next);
+  }
+  const bool region_kept = saw_every_marker && !stranded_;
+  succeed(std::move(next), remains, region_kept);
+}
+
+// A handle that has had a time must not be told that there is none. So new files that follow such a clock get
+// their names only once they are set.
+void Publisher::install_and_claim(bool is_set) {
+  if (!owner_.installed(*files_) && (is_set || !had_time_)) owner_.install(*files_);
+  if (!owner_.installed(*files_)) return;
+  owner_.claim(*files_, is_set);
+  has_stragglers_ = old_pages_.are_in_use();
 }
 
 void Publisher::succeed(MappedFiles next, const LostClock& remains, bool region_kept) {
@@ -327,8 +391,8 @@ void Publisher::catch_up() {
 Disruption Publisher::check() {
   faults_.checking();
   const std::unique_lock staying(mending_, std::try_to_lock);
-  has_looked_ = staying.owns_lock();
-  if (!has_looked_) return Disruption::kNone;
+  has_checked_ = staying.owns_lock();
+  if (!has_checked_) return Disruption::kNone;
   // New files have yet to claim a damaged region, but their terms account for its signal.
   const bool damaged = files_->host_status().signal() != writer_->entry().terms.markers.signal &&
                        files_->claim().page == records::Claim::kCutShort;
@@ -345,8 +409,8 @@ Disruption Publisher::check() {
   catch_up();
   caught_up_ = true;
   if (unreported_ == Disruption::kNone) unreported_ = found;
-  has_looked_ = !stranded_ && !writer_->lost();
-  return has_looked_ ? std::exchange(unreported_, Disruption::kNone) : Disruption::kNone;
+  has_checked_ = !stranded_ && !writer_->lost();
+  return has_checked_ ? std::exchange(unreported_, Disruption::kNone) : Disruption::kNone;
 }
 
 bool Publisher::publish(ClockModel model, const SavedState& saved_state) {

@@ -39,7 +39,7 @@ class Publisher {
 
   // False if the last check() met mend() at work, or found the files lost. It then says nothing of a
   // disruption, but a later one does.
-  [[nodiscard]] bool has_looked() const { return has_looked_; }
+  [[nodiscard]] bool has_checked() const { return has_checked_; }
 
   // Far cheaper than check(), and blind to all but a marker or an alarm since the last one.
   [[nodiscard]] bool has_same_markers() const {
@@ -93,14 +93,21 @@ class Publisher {
   [[nodiscard]] const CycleTable& cycles_now() const { return files_->ceiling_file.cycles; }
 
  private:
+  struct Leftovers;
+
   void replace(PageOwner::Found& found);
-  bool look_back(Files& next, bool traced, bool is_watched);
+  [[nodiscard]] Leftovers end_found_files(const PageOwner::Found& found, const Files& next);
+  void go_on_from(MappedFiles next, LostClock& remains, const std::optional<Reach>& reach, bool has_region);
+  bool recall_earlier_clock(Files& next, bool has_trace, bool is_watched);
   void heed_late_answer();
   bool leave_behind(bool ceiling_is_theirs);
   void start_over(MappedFiles next, std::optional<Reach> reach);
   void lift_to_reference(LostClock& remains, const Files& next) const;
   void change_counter(LostClock& remains, const Files& next);
   [[nodiscard]] RawTime vouch_for_region();
+  void renew_token();
+  void move_to(MappedFiles next);
+  void install_and_claim(bool is_set);
   void succeed(MappedFiles next, const LostClock& remains, bool region_kept);
   void begin(MappedFiles next, const Entry& first);
   void adopt(const EpochNote& note);
@@ -148,7 +155,7 @@ class Publisher {
   EpochNote shown_note_;
   std::uint32_t disruptions_ = 0;
   std::optional<Stretch> retracted_;
-  bool has_looked_ = false;
+  bool has_checked_ = false;
   bool lapse_was_read_ = false;
   bool calls_for_mending_ = false;
 };

@@ -25,7 +25,7 @@ constexpr std::chrono::seconds kSilenceOfAStoppedGuest{5};
 // A command such as `status` has a region for a moment too.
 constexpr std::chrono::seconds kLongestVisit{1};
 // A launch that gets no region changes nothing in the folder.
-constexpr std::chrono::seconds kLookAtLaunches{5};
+constexpr std::chrono::seconds kLaunchPollPeriod{5};
 
 std::uint64_t report_in(const GuestView& view) {
   return view.region->as<transport::GuestRegion>().report.checksum();
@@ -75,7 +75,7 @@ void Orphans::Departed::follow_reports(std::chrono::steady_clock::time_point now
   heard = now;
 }
 
-// The first look at the guests should already know the answer.
+// The first poll of the guests should already know the answer.
 Orphans::Orphans(std::filesystem::path regions, const std::filesystem::path& state)
     : regions_(std::move(regions)),
       search_(start_search(regions_)),
@@ -90,13 +90,13 @@ Orphans::Orphans(std::filesystem::path regions, const std::filesystem::path& sta
 bool Orphans::follow_search(std::chrono::steady_clock::time_point now) {
   if (platform::is_ready(reading_folders_)) {
     earlier_folders_ = reading_folders_.get();
-    next_look_ = now;
+    next_poll_ = now;
   }
   const bool is_over = platform::is_ready(search_);
   if (is_over) {
     strays_ = search_.get();
     if (strays_.saw_everything) doubts_the_record_ = false;
-    next_search_ = now + kLookAtLaunches;
+    next_search_ = now + kLaunchPollPeriod;
     if (doubts_the_record_ && !strays_.may_be_more && strays_.guests.empty() &&
         regions::may_have_lost_a_vm(regions_))
       spdlog::warn(
@@ -127,8 +127,8 @@ void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refus
   const bool has_searched = follow_search(now);
   const bool launches_changed = follow_launches();
   const bool is_quiet = !has_searched && !launches_changed && departed_.empty() && refused.empty();
-  if (is_quiet && now < next_look_) return;
-  next_look_ = now + kLookAtLaunches;
+  if (is_quiet && now < next_poll_) return;
+  next_poll_ = now + kLaunchPollPeriod;
   doubts_the_record_ = doubts_the_record_ && regions::may_have_lost_a_vm(regions_);
 
   update_departed(find_unended(std::move(refused), names), stranded, now);

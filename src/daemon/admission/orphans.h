@@ -68,7 +68,7 @@ class Orphans {
   regions::Strays strays_{.may_be_more = regions::has_lost_a_vm(regions_)};
   bool doubts_the_record_ = regions::may_have_lost_a_vm(regions_);  // Too little for an alarm.
   std::uint64_t launches_ = 0;                                      // The imprint of their folder.
-  std::chrono::steady_clock::time_point next_look_;
+  std::chrono::steady_clock::time_point next_poll_;
   std::vector<GuestView> present_;
   mutable std::mutex mutex_;
   std::vector<Departed> departed_;

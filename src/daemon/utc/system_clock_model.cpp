@@ -81,18 +81,18 @@ void SystemClockModel::note(platform::SystemClock::Setting setting) {
   setting_ = setting;
 }
 
-bool SystemClockModel::add(const SystemClockSample& look, const KernelReport& kernel,
+bool SystemClockModel::add(const SystemClockSample& sample, const KernelReport& kernel,
                            std::uint64_t timescale) {
-  const Nanos half = (look.after - look.before) / 2;
-  const HostTime at = look.before + half;
+  const Nanos half = (sample.after - sample.before) / 2;
+  const HostTime at = sample.before + half;
   follow_reference(at, timescale);
   translation_.standing = kernel.standing;
 
-  if (may_be_either_side_of_a_leap(look, kernel)) return false;
-  const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
-  const std::uint64_t doubt = doubt_of_leap(look);
+  if (may_be_either_side_of_a_leap(sample, kernel)) return false;
+  const bool tai_is_continuous = follow_calendar(sample, kernel.calendar);
+  const std::uint64_t doubt = doubt_of_leap(sample);
   // A leap second must not look like a step, so it is taken out of UTC first.
-  const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
+  const Nanos even = sample.utc + (sample.tai_offset - calendar_.tai_offset);
   const OffsetAt point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
 
   const bool is_first = !last_;
@@ -105,7 +105,7 @@ bool SystemClockModel::add(const SystemClockSample& look, const KernelReport& ke
   last_ = point;
 
   records::Segment& segment = translation_.segment;
-  if (look.settable) segment.flags |= records::Segment::kSettable;
+  if (sample.settable) segment.flags |= records::Segment::kSettable;
   segment.flags = (segment.flags & ~records::Segment::kLeapInDoubt) | doubt;
   const bool has_served_hold_down =
       translation_.limit == SteeringLimit::kSuspended && at - kept_since_ >= hold_down_;
@@ -114,8 +114,8 @@ bool SystemClockModel::add(const SystemClockSample& look, const KernelReport& ke
   return !is_first;
 }
 
-// The last look is no use if the reference has a new timescale, or has gone back. Some of its times may then
-// come twice. A new region has no history that would show that, so it must be remembered here as well.
+// The last sample is no use if the reference has a new timescale, or has gone back. Some of its times may
+// then come twice. A new region has no history that would show that, so it must be remembered here as well.
 void SystemClockModel::follow_reference(HostTime at, std::uint64_t timescale) {
   records::Segment& segment = translation_.segment;
   if (segment.timescale != timescale) {
@@ -141,7 +141,7 @@ void SystemClockModel::add_after_last(const OffsetAt& point, bool tai_is_continu
   static_cast<void>(extend_segment(point, hidden));  // Any two points lie on a line.
 }
 
-// False if the clock has been stepped since the last look, or has broken a limit that readers relied on.
+// False if the clock has been stepped since the last sample, or has broken a limit that readers relied on.
 bool SystemClockModel::check_steering(const OffsetAt& point) {
   const double most_steered = kKernelSteering * real(point.at - last_->at) + point.error + last_->error;
   const bool stepped = std::abs(real(point.offset - last_->offset)) > most_steered;
@@ -167,48 +167,49 @@ bool SystemClockModel::break_off() {
 }
 
 // A correction of the TAI offset can look like the leap. It is told apart by coming before midnight.
-bool SystemClockModel::has_leapt(const SystemClockSample& look) const {
-  if (!last_ || calendar_.leap == 0s || look.tai_offset != calendar_.tai_offset + calendar_.leap)
+bool SystemClockModel::has_leapt(const SystemClockSample& sample) const {
+  if (!last_ || calendar_.leap == 0s || sample.tai_offset != calendar_.tai_offset + calendar_.leap)
     return false;
-  const Nanos steered = rounded_up(kKernelSteering * real(look.after - last_->at) + last_->error);
-  const Nanos latest_unstepped = look.after.time_since_epoch() + last_->offset + steered;
-  return std::min(look.utc + calendar_.leap, latest_unstepped) >= calendar_.instant();
+  const Nanos steered = rounded_up(kKernelSteering * real(sample.after - last_->at) + last_->error);
+  const Nanos latest_unstepped = sample.after.time_since_epoch() + last_->offset + steered;
+  return std::min(sample.utc + calendar_.leap, latest_unstepped) >= calendar_.instant();
 }
 
-std::uint64_t SystemClockModel::doubt_of_leap(const SystemClockSample& look) {
-  leap_in_doubt_ = leap_in_doubt_ && calendar_.leap != 0s && !has_leapt(look);
+std::uint64_t SystemClockModel::doubt_of_leap(const SystemClockSample& sample) {
+  leap_in_doubt_ = leap_in_doubt_ && calendar_.leap != 0s && !has_leapt(sample);
   return leap_in_doubt_ ? records::Segment::kLeapInDoubt : 0;
 }
 
-bool SystemClockModel::leap_is_due(const SystemClockSample& look) const {
-  return calendar_.leap != 0s && look.tai_offset == calendar_.tai_offset && look.utc >= calendar_.instant();
+bool SystemClockModel::leap_is_due(const SystemClockSample& sample) const {
+  return calendar_.leap != 0s && sample.tai_offset == calendar_.tai_offset &&
+         sample.utc >= calendar_.instant();
 }
 
-bool SystemClockModel::may_be_either_side_of_a_leap(const SystemClockSample& look,
+bool SystemClockModel::may_be_either_side_of_a_leap(const SystemClockSample& sample,
                                                     const KernelReport& kernel) const {
-  // A day's last second may come twice, and only an earlier look tells which time this is.
-  if (!last_ && kernel.may_leap != 0 && look.utc % 24h >= 24h - 1s) return true;
-  // The kernel applies a leap at its next tick. Until then, a look cannot tell whether it will.
-  return leap_is_due(look) && look.utc < calendar_.instant() + kLongestKernelTick;
+  // A day's last second may come twice, and only an earlier sample tells which time this is.
+  if (!last_ && kernel.may_leap != 0 && sample.utc % 24h >= 24h - 1s) return true;
+  // The kernel applies a leap at its next tick. Until then, a sample cannot tell whether it will.
+  return leap_is_due(sample) && sample.utc < calendar_.instant() + kLongestKernelTick;
 }
 
 // False if the TAI offset has changed by anything but the announced leap, or that leap has not come.
-bool SystemClockModel::follow_calendar(const SystemClockSample& look, const records::Calendar& announced) {
-  if (has_leapt(look)) {
+bool SystemClockModel::follow_calendar(const SystemClockSample& sample, const records::Calendar& announced) {
+  if (has_leapt(sample)) {
     // The leap stays in the calendar until no segment to come can hold a repeated second.
     if (last_->at.time_since_epoch() + last_->offset > calendar_.leap_at + 2s) {
       last_->offset -= calendar_.leap;
       proof_origin_ -= calendar_.leap;
-      calendar_ = {look.tai_offset};
+      calendar_ = {sample.tai_offset};
     }
     return true;
   }
   // A step makes the kernel forget the leap, but it goes on announcing one until the flag is lowered.
-  leap_cancelled_ = leap_is_due(look) || (leap_cancelled_ && announced.leap != 0s);
-  const bool continuous = look.tai_offset == calendar_.tai_offset && !leap_is_due(look);
-  if (!continuous) calendar_ = {look.tai_offset};
-  // The report was not taken with the look, and may be from the other side of a leap.
-  if (announced.tai_offset == look.tai_offset && !leap_cancelled_) calendar_ = announced;
+  leap_cancelled_ = leap_is_due(sample) || (leap_cancelled_ && announced.leap != 0s);
+  const bool continuous = sample.tai_offset == calendar_.tai_offset && !leap_is_due(sample);
+  if (!continuous) calendar_ = {sample.tai_offset};
+  // The report was not taken with the sample, and may be from the other side of a leap.
+  if (announced.tai_offset == sample.tai_offset && !leap_cancelled_) calendar_ = announced;
   return continuous;
 }
 
@@ -223,7 +224,7 @@ void SystemClockModel::restart_proof(const OffsetAt& point) {
   proof_.restart({kSteadiestPpm, limit, limit / std::chrono::duration<double>(kLimitSpan).count()}, 0);
   proof_origin_ = point.offset;
   proof_.begin(bracket_of(point));
-  static_cast<void>(proof_.end_round());  // One look contradicts nothing.
+  static_cast<void>(proof_.end_round());  // One sample contradicts nothing.
   kept_since_ = point.at;
 }
 
@@ -233,7 +234,8 @@ bool SystemClockModel::keeps_limit(const OffsetAt& point) {
   return false;
 }
 
-// The largest step since the last look that would pass for steering. Call it before the proof takes `point`.
+// The largest step since the last sample that would pass for steering. Call it before the proof takes
+// `point`.
 double SystemClockModel::hidden_step(const OffsetAt& point) const {
   if (!limit_in_force()) return 0;  // The kernel's limit covers it.
   const double gap = real(point.at - last_->at);
@@ -251,7 +253,7 @@ void SystemClockModel::note_breach(HostTime now) {
 
 bool SystemClockModel::limit_in_force() const { return translation_.limit == SteeringLimit::kInForce; }
 
-// It keeps the rate of the segment before, until it has a second look.
+// It keeps the rate of the segment before, until it has a second sample.
 void SystemClockModel::open_segment(const OffsetAt& start) {
   start_ = start;
   rates_ = {-1, 1};
@@ -263,8 +265,8 @@ void SystemClockModel::open_segment(const OffsetAt& start) {
   segment.flags = last_ ? 0 : records::Segment::kFirst;
 }
 
-// The line may miss a look by one look's error. Allowing for the start's as well would double the true error
-// under gentle steering, and is not needed: the system clock is read near the middle of its bracket.
+// The line may miss a sample by one sample's error. Allowing for the start's as well would double the true
+// error under gentle steering, and is not needed: the system clock is read near the middle of its bracket.
 bool SystemClockModel::extend_segment(const OffsetAt& point, double hidden_step) {
   records::Segment& segment = translation_.segment;
   const double span = real(point.at - start_.at);
@@ -272,7 +274,7 @@ bool SystemClockModel::extend_segment(const OffsetAt& point, double hidden_step)
   const double miss = std::max(point.error, start_.error);
   const sync::Interval rates = rates_.intersect({(rise - miss) / span, (rise + miss) / span});
 
-  // Between two looks the clock strays from their chord by less than the gap times half the range of its
+  // Between two samples the clock strays from their chord by less than the gap times half the range of its
   // rate.
   const double gap = real(std::max(point.at - segment.until, kSamplePeriod));
   const double stray = limit_in_force() ? *limit_ppm_ * sync::kPpm * (1 + gap / real(kLimitSpan)) * gap / 2

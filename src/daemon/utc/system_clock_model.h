@@ -1,8 +1,9 @@
-// Works out the translation from looks at the system clock. It does no I/O and reads no clock.
+// Works out the translation from samples of the system clock. It does no I/O and reads no clock.
 //
 // A read of the system clock between two reads of the reference is an exchange with a round trip of tens of
-// nanoseconds. The looks are joined into straight segments, which bound the past. What bounds the time since
-// the last look is the kernel's limit on steering, or the operator's, which sync::Proof both uses and checks.
+// nanoseconds. The samples are joined into straight segments, which bound the past. What bounds the time
+// since the last sample is the kernel's limit on steering, or the operator's, which sync::Proof both uses and
+// checks.
 #pragma once
 
 #include <chrono>
@@ -15,7 +16,7 @@
 
 namespace cotime::host {
 
-// The daemon looks at least this often when it runs.
+// The daemon takes a sample at least this often when it runs.
 constexpr Nanos kSamplePeriod = records::kLongestUnwatched / 2;
 
 struct SystemClockSample {
@@ -42,7 +43,7 @@ class SystemClockModel {
   // How far the system clock's rate against the reference may change within kLimitSpan, if anyone knows.
   explicit SystemClockModel(std::optional<double> steering_limit_ppm);
 
-  // These two come before the first look. The counts go on from the last daemon's.
+  // These two come before the first sample. The counts go on from the last daemon's.
   void inherit(const records::Translation& last, platform::SystemClock::Setting setting);
   // Guests may already have read so much of the reference's time to come.
   void doubt_next(Nanos span) { set_back_ = span; }
@@ -53,12 +54,13 @@ class SystemClockModel {
   // the clock or be in doubt. Call it before each add() and break_off().
   void note(platform::SystemClock::Setting setting);
 
-  // False until there are two looks on this timescale, since one gives no rate; and for a look that tells
+  // False until there are two samples on this timescale, since one gives no rate; and for a sample that tells
   // nothing.
-  [[nodiscard]] bool add(const SystemClockSample& look, const KernelReport& kernel, std::uint64_t timescale);
+  [[nodiscard]] bool add(const SystemClockSample& sample, const KernelReport& kernel,
+                         std::uint64_t timescale);
 
-  // The reference is in doubt. Nothing is claimed past the last look, and the next look starts afresh. False
-  // if that was so already.
+  // The reference is in doubt. Nothing is claimed past the last sample, and the next sample starts afresh.
+  // False if that was so already.
   [[nodiscard]] bool break_off();
 
   [[nodiscard]] const records::Translation& translation() const { return translation_; }
@@ -78,12 +80,12 @@ class SystemClockModel {
   void add_after_last(const OffsetAt& point, bool tai_is_continuous);
   [[nodiscard]] bool check_steering(const OffsetAt& point);
   void begin_after_break(const OffsetAt& point);
-  [[nodiscard]] std::uint64_t doubt_of_leap(const SystemClockSample& look);  // As a segment's flag.
-  [[nodiscard]] bool leap_is_due(const SystemClockSample& look) const;
-  [[nodiscard]] bool may_be_either_side_of_a_leap(const SystemClockSample& look,
+  [[nodiscard]] std::uint64_t doubt_of_leap(const SystemClockSample& sample);  // As a segment's flag.
+  [[nodiscard]] bool leap_is_due(const SystemClockSample& sample) const;
+  [[nodiscard]] bool may_be_either_side_of_a_leap(const SystemClockSample& sample,
                                                   const KernelReport& kernel) const;
-  [[nodiscard]] bool has_leapt(const SystemClockSample& look) const;
-  [[nodiscard]] bool follow_calendar(const SystemClockSample& look, const records::Calendar& announced);
+  [[nodiscard]] bool has_leapt(const SystemClockSample& sample) const;
+  [[nodiscard]] bool follow_calendar(const SystemClockSample& sample, const records::Calendar& announced);
   [[nodiscard]] bool keeps_limit(const OffsetAt& point);
   [[nodiscard]] double hidden_step(const OffsetAt& point) const;
   void restart_proof(const OffsetAt& point);
@@ -111,7 +113,7 @@ class SystemClockModel {
   Nanos hold_down_{};
 
   OffsetAt start_;
-  sync::Interval rates_;  // Of the lines from start_ that pass every look since.
+  sync::Interval rates_;  // Of the lines from start_ that pass every sample since.
 };
 
 }  // namespace cotime::host

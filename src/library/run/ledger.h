@@ -90,7 +90,7 @@ struct Ledger {
   std::atomic<std::int64_t> slack_until;
   std::atomic<std::uint64_t> made_room_for;  // As `stepped_for`, of their periods.
   std::atomic<double> drift;  // The share by which the kernel's clock is faster than the schedule's.
-  std::atomic<bool> trusted;  // At the command's last look.
+  std::atomic<bool> trusted;  // At the command's last poll.
   // Of some loop that follows another clock, or 0. From then on, nothing steps the program's clock.
   std::atomic<std::int64_t> steered_period;
   // Whether --relative-sleeps was given. If it was not, the period of some loop that needs it, or 0.

@@ -18,7 +18,7 @@ namespace {
 
 // A long wait pairs the clocks again this long before its tick, since their rates differ.
 constexpr std::int64_t kLastStage = 2'000'000;
-// How often a long wait looks whether a clock with no bound has got one.
+// How often a long wait checks whether a clock with no bound has got one.
 constexpr std::int64_t kRetry = 100'000'000;
 
 // A long wait goes in stages. This is how much of it the next stage leaves, or 0 if that is the last.
@@ -119,10 +119,10 @@ class Sleeper {
     const KeptErrno kept;
     for (std::int64_t spare = 0;;) {
       loop_.enrol();
-      const Look look = look_at_trust();
-      if (look.interrupted) return EINTR;
-      loop_.follow(look.fix);
-      const Aim aim = loop_.aim_at(deadline, look.fix);
+      const TrustPoll trust = poll_trust();
+      if (trust.interrupted) return EINTR;
+      loop_.follow(trust.fix);
+      const Aim aim = loop_.aim_at(deadline, trust.fix);
       loop_.stay_leader(aim.time);
       if (is_tick && spare == 0)
         tell_of_sleep(loop_.period(), aim.left, aim.left,

@@ -210,11 +210,11 @@ void Timer::put_back(int file, const Due& due, std::int64_t now) {
 // after the expiry.
 Timer::Answer Timer::wait_for(const Read& call, const Due& due, Aim aim) {
   for (Aim::End end = Aim::End::kLost;;) {
-    const Look look = look_at_trust();
-    const bool lost = look.fix.stretch() != aim.fix.stretch();
-    const bool was_told_of_loss = look.interrupted || (lost && end == Aim::End::kSignal);
+    const TrustPoll trust = poll_trust();
+    const bool lost = trust.fix.stretch() != aim.fix.stretch();
+    const bool was_told_of_loss = trust.interrupted || (lost && end == Aim::End::kSignal);
     if (was_told_of_loss && notice_ends_reads() && call.blocks()) {
-      put_back(call.file, due, look.fix.kernel);
+      put_back(call.file, due, trust.fix.kernel);
       return Answer::kInterrupted;
     }
     if (lost) aim.on_tick = aim.fix.trusted = false;

@@ -84,7 +84,7 @@ void enrol_for_notice(std::uint64_t loop) {
   enrolled = forks();
 }
 
-Look look_at_trust() {
+TrustPoll poll_trust() {
   if (enrolled != forks()) return {take_fix(), false};
   for (;;) {
     std::atomic<Notice>& shared = *notice;

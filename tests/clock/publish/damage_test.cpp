@@ -100,10 +100,10 @@ TEST_F(Damage, TheNextAgentStartsNoLowerThanTheCeilingBesideSuchACopy) {
 TEST_F(Damage, NoRoundIsMadeOnFilesThatAreLost) {
   fs::resize_file(rig.page, 0);
   static_cast<void>(rig.writer->check());
-  EXPECT_FALSE(rig.writer->has_looked());
+  EXPECT_FALSE(rig.writer->has_checked());
   EXPECT_TRUE(rig.writer->take_call_for_mending());
   rig.mend();
-  EXPECT_TRUE(rig.writer->has_looked());
+  EXPECT_TRUE(rig.writer->has_checked());
 }
 
 TEST_F(Damage, RubbishInTheCeilingPutsNoClockAhead) {

@@ -281,7 +281,7 @@ unsigned forks() { return 0; }
 unsigned forks_either_way() { return 0; }
 void enrol_for_notice(std::uint64_t /*loop*/) {}
 bool notice_ends_reads() { return false; }
-Look look_at_trust() { return {take_fix(), false}; }
+TrustPoll poll_trust() { return {take_fix(), false}; }
 
 Fix take_fix() {
   cotime_reading reading{};
