@@ -27,7 +27,7 @@ using namespace std::chrono_literals;
 
 // chronyd corrects a change of the host's rate about five samples later. At 10 ppm, the clock has 100 ms.
 constexpr Nanos kPeriod = 12500us;
-constexpr Nanos kOldestLook = 100ms;
+constexpr Nanos kOldestSample = 100ms;
 // The kernel looks at its leap flag once a second.
 constexpr Nanos kLeapReversal = 1500ms;
 // chronyd takes no news of a leap in the day's last 5 s, so a reversal must have ended before them.
@@ -98,7 +98,7 @@ class ChronyFeed final : public Service {
     }
 
     // A guest stays SYNCED long after its daemon has died, but the host's clock is steered on unseen.
-    if (Nanos{host.age_ns} > kOldestLook)
+    if (Nanos{host.age_ns} > kOldestSample)
       return {"waiting", "the daemon has not looked at the host's clock lately"};
     if (!is_worth_sending()) return {"failing", kNotReading, comparison};
     const int leap = leap_to_announce(host.leap, comparison->system_time - comparison->offset);

@@ -116,7 +116,7 @@ void give_alias(const platform::Descriptor& opened, const fs::path& file, const 
 
 RegionUsers users_of_regions() {
   using Use = std::pair<platform::FileId, pid_t>;
-  const auto look = [](pid_t process) {
+  const auto inspect = [](pid_t process) {
     std::set<Use> uses;
     if (platform::name_of_program(process) == "cotime-host") return uses;  // It lets go by itself.
     for (const platform::OpenFile& open : platform::files_open_in(process)) {
@@ -125,8 +125,8 @@ RegionUsers users_of_regions() {
     }
     return uses;
   };
-  const auto search =
-      platform::search_processes<Use>(platform::processes_by_real_user(), regions::kMostFilesOfAUser, look);
+  const auto search = platform::search_processes<Use>(platform::processes_by_real_user(),
+                                                      regions::kMostFilesOfAUser, inspect);
   RegionUsers users;
   for (const auto& [file, process] : search.found) users.known[file].push_back(process);
   users.known.erase(platform::FileId{});  // Those that were closed meanwhile.

@@ -15,8 +15,8 @@ namespace {
 using namespace std::chrono_literals;
 using transport::GuestRegion;
 
-constexpr Nanos kLongestPeriod = 1s;  // Also limits how long a forged period can hold up a look.
-constexpr Nanos kGlance = 1ms;
+constexpr Nanos kLongestPeriod = 1s;  // Also limits how long a forged period can hold up a poll.
+constexpr Nanos kHeartbeatPollPeriod = 1ms;
 constexpr const char* kAllRefused = "all-refused";
 
 struct Probe {
@@ -40,7 +40,7 @@ void watch(std::vector<Probe>& probes, Checksum checksum, Heartbeats::Stillness&
   }
   for (bool waiting = !before.empty(); std::exchange(waiting, false);) {
     if (on_wait) on_wait();
-    std::this_thread::sleep_for(kGlance);
+    std::this_thread::sleep_for(kHeartbeatPollPeriod);
     const auto now = std::chrono::steady_clock::now();
     for (Probe& probe : probes) {
       if (probe.waited) continue;

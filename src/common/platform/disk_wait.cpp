@@ -8,14 +8,14 @@
 
 namespace cotime::platform {
 
-DiskWait::DiskWait(Nanos limit) : left_(limit), looked_(std::chrono::steady_clock::now()) {}
+DiskWait::DiskWait(Nanos limit) : left_(limit), polled_(std::chrono::steady_clock::now()) {}
 
 void DiskWait::begin() { worker_ = ::gettid(); }
 
 bool DiskWait::has_hung() {
-  const auto before = std::exchange(looked_, std::chrono::steady_clock::now());
+  const auto before = std::exchange(polled_, std::chrono::steady_clock::now());
   if (left_ > Nanos{} && worker_ != 0 && !facts_after_name(proc_folder(worker_)).starts_with('R'))
-    left_ -= looked_ - before;
+    left_ -= polled_ - before;
   return left_ <= Nanos{};
 }
 

@@ -24,7 +24,7 @@ class DiskWait {
  private:
   std::atomic<pid_t> worker_ = 0;
   Nanos left_;
-  std::chrono::steady_clock::time_point looked_;
+  std::chrono::steady_clock::time_point polled_;
 };
 
 }  // namespace cotime::platform

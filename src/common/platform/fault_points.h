@@ -110,7 +110,7 @@ class FaultPoints {
   virtual void checking() {}
 
   // This exchange is streamed. Each refreshed stamp passes kAfterSendStamp or kAfterDepartureStamp again, and
-  // each look that finds one kBeforeReceiveStamp or kBeforeArrivalStamp.
+  // each poll that finds one kBeforeReceiveStamp or kBeforeArrivalStamp.
   virtual void streaming() {}
 };
 

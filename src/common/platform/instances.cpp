@@ -36,8 +36,8 @@ std::vector<std::vector<fs::path>> files_of_instances(std::string_view program, 
   std::erase_if(processes, [also](const auto& of) {
     return of.first != 0 && of.first != ::geteuid() && of.first != also;
   });
-  const auto look = [name = std::string(program),
-                     wanted = fs::absolute(settings).lexically_normal()](pid_t process) {
+  const auto inspect = [name = std::string(program),
+                        wanted = fs::absolute(settings).lexically_normal()](pid_t process) {
     std::vector<std::vector<fs::path>> found;
     if (process == ::getpid() || first_word_of(proc_folder(process) / "comm") != name ||
         settings_of(process) != wanted)
@@ -47,7 +47,7 @@ std::vector<std::vector<fs::path>> files_of_instances(std::string_view program, 
       names.emplace_back(open.name.native().substr(0, open.name.native().rfind(" (deleted)")));
     return found;
   };
-  auto search = search_processes<std::vector<fs::path>>(processes, SIZE_MAX, look);
+  auto search = search_processes<std::vector<fs::path>>(processes, SIZE_MAX, inspect);
   if (!search.unseen.empty())
     throw std::runtime_error("cannot look through the processes of " + std::string(program) +
                              "'s user in time");

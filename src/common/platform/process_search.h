@@ -25,23 +25,24 @@ struct ProcessSearch {
   std::map<uid_t, std::vector<pid_t>> unseen;  // Of users who took too long, or had more than `most` finds.
 };
 
-// `look` gives a process's finds. It must own all that it uses.
-template <class Find, class Look>
+// `inspect` gives a process's finds. It must own all that it uses.
+template <class Find, class Inspect>
 [[nodiscard]] ProcessSearch<Find> search_processes(const std::map<uid_t, std::vector<pid_t>>& processes,
-                                                   std::size_t most, const Look& look) {
-  const auto look_at = [look](const std::vector<pid_t>& some) {
+                                                   std::size_t most, const Inspect& inspect) {
+  const auto inspect_all = [inspect](const std::vector<pid_t>& some) {
     std::vector<Find> found;
-    for (const pid_t process : some) std::ranges::move(look(process), std::back_inserter(found));
+    for (const pid_t process : some) std::ranges::move(inspect(process), std::back_inserter(found));
     return found;
   };
   const auto is_trusted = [](uid_t user) { return user == 0 || user == ::geteuid(); };
   ProcessSearch<Find> search;
   for (const auto& [user, theirs] : processes) {
-    if (is_trusted(user)) std::ranges::move(look_at(theirs), std::back_inserter(search.found));
+    if (is_trusted(user)) std::ranges::move(inspect_all(theirs), std::back_inserter(search.found));
   }
   std::map<uid_t, std::future<std::vector<Find>>> others;
   for (const auto& [user, theirs] : processes) {
-    if (!is_trusted(user)) others[user] = run_detached([look_at, some = theirs] { return look_at(some); });
+    if (!is_trusted(user))
+      others[user] = run_detached([inspect_all, some = theirs] { return inspect_all(some); });
   }
   Patience patience{kSearchPatience};
   for (auto& [user, result] : others) {

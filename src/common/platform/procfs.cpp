@@ -136,10 +136,10 @@ bool is_closed_to_us(pid_t process) { return errno != ENOENT && errno != ESRCH &
 std::string activity_of(pid_t process, std::string_view program) {
   clockid_t cpu_clock{};
   if (name_of_program(process) != program || ::clock_getcpuclockid(process, &cpu_clock) != 0) return "";
-  constexpr int kLooks = 5;
+  constexpr int kPolls = 5;
   constexpr Nanos kBetween = std::chrono::milliseconds{4};
   const Nanos used = try_read_clock(cpu_clock).value_or(Nanos{});
-  for (int look = 0; look < kLooks; ++look) {
+  for (int poll = 0; poll < kPolls; ++poll) {
     std::string states;
     for (const auto& thread : entries_of(proc_folder(process) / "task")) {
       states += facts_after_name(thread).substr(0, 1);

@@ -25,7 +25,7 @@ using platform::Descriptor;
 
 // A manager may have to bring up storage between the launch and QEMU's start.
 constexpr auto kLongestWayToQemu = 10min;
-constexpr auto kGlance = 100ms;
+constexpr auto kPollPeriod = 100ms;
 
 platform::FileId file_at(const std::filesystem::path& path) {
   return platform::id_of(platform::cached_facts_of(path, AT_SYMLINK_NOFOLLOW));
@@ -36,9 +36,9 @@ Descriptor await_qemu(const Watch& watch) {
   const Descriptor listener{STDIN_FILENO};
   const auto has_socket = [&] { return file_at(watch.socket) == watch.socket_file; };
   const auto is_current = [&] { return has_socket() && file_at(watch.region) == watch.file; };
-  for (auto waited = 0ms; waited < kLongestWayToQemu && is_current(); waited += kGlance) {
+  for (auto waited = 0ms; waited < kLongestWayToQemu && is_current(); waited += kPollPeriod) {
     pollfd ready{.fd = listener.get(), .events = POLLIN};
-    if (::poll(&ready, 1, kGlance.count()) > 0) break;
+    if (::poll(&ready, 1, kPollPeriod.count()) > 0) break;
   }
   // A QEMU goes on once it has connected, whether or not it is accepted. After this no other can connect, and
   // accept4() does not wait.

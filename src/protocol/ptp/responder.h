@@ -7,7 +7,7 @@
 
 namespace cotime::ptp {
 
-// How long the host looks at a streamed request. A poll takes the cache line from the sender, so between dies
+// How long the host polls a streamed request. A poll takes the cache line from the sender, so between dies
 // this is time for two.
 constexpr Nanos kPollingSpan{500};
 

@@ -72,12 +72,12 @@ class Search {
     bool unread = !platform::sees_every_user_of(folder_);
     if (as_launched || ::geteuid() != 0)
       std::erase_if(processes, [](const auto& of) { return of.first != ::geteuid(); });
-    const auto look = [scan = scan_, present = present_, daemon = daemon_,
-                       standby = standby_of(folder_)](pid_t process) {
+    const auto inspect = [scan = scan_, present = present_, daemon = daemon_,
+                          standby = standby_of(folder_)](pid_t process) {
       const bool serves = process == daemon || process == standby;
       return serves ? std::vector<Candidate>{} : scan->mapped_by(process, present);
     };
-    const auto search = platform::search_processes<Candidate>(processes, kMostFilesOfAUser, look);
+    const auto search = platform::search_processes<Candidate>(processes, kMostFilesOfAUser, inspect);
     for (const Candidate& candidate : search.found) {
       if (candidate.unread) {
         unread = true;

@@ -80,7 +80,7 @@ class alignas(128) Checksummed {
   }
 
   // Spoils the value without changing its checksum, only so that this core owns the cache line. A store()
-  // within about 100 ns then lands before the reader's next look takes the line back.
+  // within about 100 ns then lands before the reader's next poll takes the line back.
   void take_line() { asm volatile("movq $0, %0\n\tmfence" : "=m"(pieces_[0].words[1]) : : "memory"); }
 
   [[nodiscard]] Snapshot<T> load() const { return load_behind(front()); }

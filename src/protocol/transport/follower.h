@@ -1,4 +1,4 @@
-// A reader's own copy of a value in shared memory. While that stays the same, a look costs one load.
+// A reader's own copy of a value in shared memory. While that stays the same, a poll costs one load.
 #pragma once
 
 #include "protocol/transport/checksummed.h"

@@ -17,13 +17,14 @@ AgentMachine::AgentMachine(const sync::Settings& settings, ptp::DiscardCounts& d
 bool AgentMachine::may_skim(const records::HostInfo& host, const sync::Assurances& assurances,
                             RawTime now) const {
   return spot_checks_.size() < spot_checks_.capacity() &&
-         synchronizer_.goes_by(timescale_of(host), assurances) && !synchronizer_.needs_model(looked_at_, now);
+         synchronizer_.goes_by(timescale_of(host), assurances) &&
+         !synchronizer_.needs_model(last_full_round_, now);
 }
 
 Action AgentMachine::on(const Woke& event) {
   samples_.clear();
   skimmed_ = event.skimmed;
-  if (!skimmed_) looked_at_ = event.now;
+  if (!skimmed_) last_full_round_ = event.now;
   if (event.disrupted) disrupt();
   if (event.host.timescale != 0 && !skimmed_) follow_host(event);
   const std::optional<Nanos> longest_wait = booker_.begin_round(event);

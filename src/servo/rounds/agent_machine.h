@@ -46,8 +46,8 @@ class AgentMachine {
   Booker booker_;
   Burst burst_;
   std::uint64_t host_serial_ = 0;
-  bool has_entered_ = false;  // SYNCED, since this agent's start.
-  RawTime looked_at_{};       // When the last round began that was not skimmed.
+  bool has_entered_ = false;   // SYNCED, since this agent's start.
+  RawTime last_full_round_{};  // When the last round began that was not skimmed.
 
   // Of the present round.
   bool skimmed_ = false;

@@ -23,7 +23,7 @@ Booker::Booker(const sync::Settings& settings, const sync::Synchronizer& synchro
       period_(settings.period) {}
 
 std::optional<Nanos> Booker::begin_round(const Woke& event) {
-  look_at(event.published, event.now);
+  note_published(event.published, event.now);
   announced_ = event.host.timescale != 0;
   if (!announced_) return std::nullopt;
 
@@ -48,7 +48,7 @@ void Booker::note_answer(const ptp::Sample& sample) {
 }
 
 Sleep Booker::end_round(const Published& event, const Outcome& outcome) {
-  look_at(event.published, event.now);
+  note_published(event.published, event.now);
   const HostTime now = rough_.at(event.now);
   if (outcome.served) {
     unserved_since_ = {};
@@ -82,7 +82,7 @@ Sleep Booker::end_round(const Published& event, const Outcome& outcome) {
   return Sleep{next - now, {next, unserved_since_}};
 }
 
-void Booker::look_at(HostTime published, RawTime now) {
+void Booker::note_published(HostTime published, RawTime now) {
   if (std::exchange(published_, published) == published || published == HostTime{}) return;
   daemon_lives_ = true;
   rough_.saw(now, published);

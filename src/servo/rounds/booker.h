@@ -32,7 +32,7 @@ class Booker {
   [[nodiscard]] Nanos period() const { return period_; }
 
  private:
-  void look_at(HostTime published, RawTime now);
+  void note_published(HostTime published, RawTime now);
   [[nodiscard]] bool watches() const;
   [[nodiscard]] Nanos choose_period(const Outcome& outcome) const;
   [[nodiscard]] std::int64_t guests() const { return std::max<std::int64_t>(least_period_ / kPlace, 1); }

@@ -1,6 +1,6 @@
 // Judges each reading of one reader as it is taken, and keeps what the final pass needs.
 //
-//   maxima.look();  before = reference();  reading = cotime_now();  after = reference();
+//   maxima.take_snapshot();  before = reference();  reading = cotime_now();  after = reference();
 //   floors = maxima.raise(reading);  log.observe(...);
 //
 // The truth lies somewhere in [before, after]. A breach must hold at the near end of that bracket; the

@@ -41,7 +41,7 @@ class SharedMaxima {
     bool dated;  // Its guest's markers are.
   };
 
-  // One reader's. Call look() before each reading, and raise() after it.
+  // One reader's. Call take_snapshot() before each reading, and raise() after it.
   class View {
    public:
     // A confined reader cannot follow to a new page. It may take an epoch of its own after the others have,
@@ -52,7 +52,7 @@ class SharedMaxima {
     }
 
     // Pairs with raise(): a reading that is seen here was finished before the caller's next one began.
-    void look() {
+    void take_snapshot() {
       if (parted_ != nullptr) private_floor_ = highest_in(*parted_).time;
       own_ = highest_in(slots_.at(slot_));
       // Each epoch answers to the one before it alone, so that one breach is not charged to them all.

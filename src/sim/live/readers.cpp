@@ -24,7 +24,7 @@ Nanos gap_between_batches(const Setting& setting) {
 
 clock::Status read_once(cotime_clock* clock, SharedMaxima::View& maxima, ReaderLog& log,
                         TranslationProbe& probe, bool asks_promise, bool dated) {
-  maxima.look();
+  maxima.take_snapshot();
   const HostTime before = true_now();
   const cotime_reading reading = cotime_now(clock);
   const HostTime after = true_now();

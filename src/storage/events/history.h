@@ -48,7 +48,7 @@ struct History {
                                     const std::optional<std::string>& name, const Question& question);
 
 // A record is some seconds behind. This waits for one that still grows to reach the period's end, unless a
-// `take_sample` at the guest shows that nothing has changed since.
+// sample of the guest from `take_sample` shows that nothing has changed since.
 [[nodiscard]] std::vector<Stretch> await_record(const std::filesystem::path& file, const Question& question,
                                                 const std::function<GuestSample()>& take_sample = {},
                                                 Nanos guest_came = {});

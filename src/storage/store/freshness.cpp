@@ -16,16 +16,16 @@ constexpr std::chrono::minutes kLongest{10};
 
 }  // namespace
 
-Freshness::Freshness(std::filesystem::path database) : database_(std::move(database)), files_(look()) {
+Freshness::Freshness(std::filesystem::path database) : database_(std::move(database)), files_(stat_files()) {
   const auto just_changed = [](const FileState& file) {
     return std::chrono::abs(system_clock::now() - file.modified) < kTimestampGrain;
   };
   if (std::ranges::none_of(files_, just_changed)) expires_ = steady_clock::now() + kLongest;
 }
 
-bool Freshness::stale() const { return steady_clock::now() >= expires_ || look() != files_; }
+bool Freshness::stale() const { return steady_clock::now() >= expires_ || stat_files() != files_; }
 
-Freshness::Files Freshness::look() const {
+Freshness::Files Freshness::stat_files() const {
   Files files{state_of(database_), state_of(Database::log_of(database_))};
   try {
     for (const auto& entry : std::filesystem::directory_iterator{database_.parent_path()}) {

@@ -32,7 +32,7 @@ class Freshness {
   using Files = std::vector<FileState>;
 
   [[nodiscard]] static FileState state_of(const std::filesystem::path& file);
-  [[nodiscard]] Files look() const;
+  [[nodiscard]] Files stat_files() const;
 
   std::filesystem::path database_;
   Files files_;

@@ -51,11 +51,12 @@ fs::path share(const fs::path& file, std::optional<gid_t> qemu_group) {
 std::vector<pid_t> readers_of(const std::string& name, const fs::path& region) {
   const regions::MappingScan scan({.folder = region.parent_path(), .guests = std::set{name}},
                                   region.parent_path());
-  const auto look = [scan, file = platform::id_of(region)](pid_t process) {
+  const auto inspect = [scan, file = platform::id_of(region)](pid_t process) {
     const bool maps = std::ranges::count(scan.mapped_by(process, {}), file, &regions::Candidate::id) != 0;
     return maps ? std::vector{process} : std::vector<pid_t>{};
   };
-  auto readers = platform::search_processes<pid_t>(platform::processes_by_real_user(), SIZE_MAX, look).found;
+  auto readers =
+      platform::search_processes<pid_t>(platform::processes_by_real_user(), SIZE_MAX, inspect).found;
   std::erase(readers, regions::daemon_of(region.parent_path()));
   std::erase(readers, regions::standby_of(region.parent_path()));
   return readers;

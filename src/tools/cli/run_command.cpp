@@ -83,7 +83,7 @@ int run_on_schedule(const run::Schedule& schedule, const RunArguments& arguments
   RunWatch watch(ledger, memory.get());
   Nanos warn_at = read_clock(CLOCK_MONOTONIC) + std::chrono::seconds{5} + 4 * Nanos{schedule.period};
   const int status = supervise(arguments.program, RunWatch::kInterval, [&] {
-    watch.look();
+    watch.poll();
     if (read_clock(CLOCK_MONOTONIC) < warn_at) return;
     warn_at = Nanos::max();
     say_aside(run_warnings(ledger));

@@ -34,12 +34,12 @@ RunWatch::RunWatch(run::Ledger& ledger, int file)
     : ledger_(ledger), file_(file), signal_(ledger.schedule.untrusted_signal) {
   if (const int failure = clock_.open(ledger))
     throw std::runtime_error(std::string(ledger.clock_page.data()) + ": " + cotime_strerror(failure));
-  look();
+  poll();
   std::this_thread::sleep_for(kInterval);
-  look();
+  poll();
 }
 
-void RunWatch::look() {
+void RunWatch::poll() {
   std::vector<run::Notice> notices(ledger_.notices.begin(), ledger_.notices.end());
   const run::Fix fix = clock_.fix(ledger_, kernels_monotonic);
   ledger_.trusted = fix.trusted;

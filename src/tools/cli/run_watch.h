@@ -17,7 +17,7 @@ class RunWatch {
   // opened.
   RunWatch(run::Ledger& ledger, int file);
 
-  void look();
+  void poll();
 
  private:
   void measure_drift(const run::Fix& fix);
@@ -27,8 +27,8 @@ class RunWatch {
   int file_;
   int signal_;  // The program can write the ledger's.
   run::ScheduleClock clock_;
-  std::vector<run::Notice> notices_;  // As they were just before the last look.
-  run::Fix older_{};                  // These two are of the stretch of the last look.
+  std::vector<run::Notice> notices_;  // As they were just before the last poll.
+  run::Fix older_{};                  // These two are of the stretch of the last poll.
   run::Fix newer_{};
 };
 

@@ -18,7 +18,7 @@ json spread_of(std::vector<std::int64_t> values) {
 }
 
 // How much longer than a period the guest has done without an exchange, by two reports in a row. In a guest,
-// a look waits for as long as the agent does, so only the rounds that are missing afterwards show that.
+// a poll waits for as long as the agent does, so only the rounds that are missing afterwards show that.
 double silence_ns(const json& before, const json& guest) {
   const auto growth = [&](const char* key) {
     const double now = guest.at(key);

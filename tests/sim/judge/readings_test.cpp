@@ -593,7 +593,7 @@ TEST(Readings, NoLossExcusesALeadAtASecondMarker) {
 
 // The floors in its epoch, and in earlier ones.
 std::pair<std::int64_t, std::int64_t> read(SharedMaxima::View& view, std::uint64_t epoch, std::int64_t time) {
-  view.look();
+  view.take_snapshot();
   const auto floors = view.raise(epoch, host_time(time));
   return {ns(floors.in_epoch), ns(floors.in_earlier_epochs)};
 }
@@ -642,11 +642,11 @@ TEST(Epochs, AnObserversSyncedReadingBindsSyncedOnesAndUnderDatedMarkersAll) {
       SharedMaxima::View member(maxima);
       SharedMaxima::View observer(maxima);
       const auto floors = [&](SharedMaxima::View& view, std::uint64_t epoch) {
-        view.look();
+        view.take_snapshot();
         return view.raise(epoch, host_time(30), {&view == &member, synced, dated});
       };
       floors(member, 7);
-      observer.look();
+      observer.take_snapshot();
       EXPECT_EQ(ns(observer.raise(7, host_time(50), {false, true, dated}).in_epoch), 30);
       observer.raise(7, host_time(60), {false, false, dated});
       const bool binds = synced || dated;

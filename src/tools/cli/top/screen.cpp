@@ -19,14 +19,14 @@ constexpr short kRed = 1;
 constexpr short kYellow = 2;
 
 // Colour only repeats what the words say.
-attr_t look_of(Health health) {
+attr_t style_of(Health health) {
   if (health <= Health::kNotSynced) return A_BOLD | COLOR_PAIR(kRed);
   return health == Health::kWarning ? COLOR_PAIR(kYellow) : A_NORMAL;
 }
 
-void put(int row, std::string text, attr_t look) {
+void put(int row, std::string text, attr_t style) {
   text.resize(static_cast<std::size_t>(COLS), ' ');
-  ::attrset(static_cast<int>(look));
+  ::attrset(static_cast<int>(style));
   ::mvaddstr(row, 0, text.c_str());
 }
 
@@ -57,7 +57,7 @@ void Screen::draw(const std::vector<Host>& hosts) {
   const Page page = page_of(hosts, view_);
   ::erase();
   int row = 0;
-  for (const Line& line : page.summary) put(row++, line.text, look_of(line.health));
+  for (const Line& line : page.summary) put(row++, line.text, style_of(line.health));
   put(row++, page.heading, A_REVERSE);
 
   const std::ptrdiff_t rows = std::ssize(page.rows);
@@ -65,7 +65,7 @@ void Screen::draw(const std::vector<Host>& hosts) {
   first_row_ = std::clamp<std::ptrdiff_t>(first_row_, 0, std::max<std::ptrdiff_t>(rows - shown_rows_, 0));
   const std::ptrdiff_t end = std::min(first_row_ + shown_rows_, rows);
   std::for_each(page.rows.begin() + first_row_, page.rows.begin() + end,
-                [&](const Line& line) { put(row++, line.text, look_of(line.health)); });
+                [&](const Line& line) { put(row++, line.text, style_of(line.health)); });
   const std::string_view folding = view_.every_guest ? "   g fold guests" : "   g every guest";
   put(LINES - 1,
       fmt::format("{}-{} of {}   q quit   arrows scroll   n {}{}", std::min(first_row_ + 1, end), end, rows,
