@@ -58,7 +58,8 @@ class Launcher {
 // Why this host cannot vouch for a KVM guest whose TSC has that rate, or else nothing.
 [[nodiscard]] std::string doubt_of_host(const TscRate& rate, const Places& places);
 
-// For choosing a name, and for taking room, which a rehearsal would otherwise deny to a real launch.
+// Makes launches take turns. Hold it while choosing a name, and while taking room, which a rehearsal would
+// otherwise deny to a real launch.
 [[nodiscard]] regions::FolderLock turn_among_launches(const Places& places);
 
 // Deletes the launch's record and its region.

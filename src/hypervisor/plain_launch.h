@@ -23,7 +23,8 @@ struct PlainLaunch {
 
 struct Launched {
   LaunchRecord record;
-  // For QEMU. They are the same at each launch. The region's device comes last, so that users can add to it.
+  // QEMU's arguments, which are the same at each launch. The region's device comes last, so that users can
+  // add to it.
   std::vector<std::string> arguments;
 };
 

@@ -15,8 +15,9 @@ namespace cotime::vm {
 // True for an NVDIMM too.
 [[nodiscard]] bool has_pmem(const Definition& definition);
 
-// For QEMU. They also make it refuse a DIMM or a virtio-mem device: libvirt 9.0 ends a VM that has one beside
-// virtio-pmem, when libvirtd next starts. Throws BadInput if the VM needs such a device, or has no room.
+// The arguments that give QEMU that room. They also make it refuse a DIMM or a virtio-mem device: libvirt 9.0
+// ends a VM that has one beside virtio-pmem, when libvirtd next starts. Throws BadInput if the VM needs such
+// a device, or has no room.
 [[nodiscard]] std::vector<std::string> room_arguments(const Definition& definition, regions::Carrier carrier,
                                                       const TrialStart& trial);
 void remove_room_arguments(Definition& definition);

@@ -71,7 +71,7 @@ struct Condition {
 // On the host only: the reference's time, with or without a daemon. Empty if it cannot be read.
 [[nodiscard]] std::optional<HostTime> reference_now(const transport::GuestRegion& region);
 
-// For any two times, as a hostile guest may give them.
+// Subtracts any two times without overflow, since a hostile guest may have given them.
 [[nodiscard]] Nanos saturating_difference(HostTime later, HostTime earlier);
 
 }  // namespace cotime::monitor

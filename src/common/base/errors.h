@@ -24,8 +24,8 @@ struct BadInput : std::runtime_error {
   throw std::system_error(errno, std::generic_category(), what);
 }
 
-// For a start: a file that is lost while it is being opened fails that in many ways. A lasting fault fails it
-// again.
+// Retries an opening at a program's start. A file that is lost while it is being opened can fail that in many
+// ways, but only a lasting fault fails it again.
 template <class Open>
 auto despite_lost_files(Open open) {
   constexpr int kTries = 3;

@@ -15,7 +15,7 @@ class Handoff {
  public:
   explicit Handoff(std::shared_ptr<const T> first) { publish(std::move(first)); }
 
-  // Also frees the values that the timing thread has left behind.
+  // Hands over a new value, and frees the values that the timing thread has left behind.
   void publish(std::shared_ptr<const T> value) {
     const std::scoped_lock lock(mutex_);
     kept_.push_back(std::move(value));
@@ -23,21 +23,21 @@ class Handoff {
     collect();
   }
 
-  // For any thread but the timing thread.
+  // The newest value. Any thread but the timing thread may call this.
   [[nodiscard]] std::shared_ptr<const T> latest() {
     const std::scoped_lock lock(mutex_);
     collect();
     return kept_.back();
   }
 
-  // The same for a part of it, for a thread that must free none.
+  // Like latest(), but gives only a part of the value, for a thread that must free none.
   template <class Part>
   [[nodiscard]] auto latest(Part part) {
     const std::scoped_lock lock(mutex_);
     return std::invoke(part, *kept_.back());
   }
 
-  // For the one timing thread. The result is valid until its next call.
+  // The newest value, for the one timing thread. The result is valid until its next call.
   [[nodiscard]] const T& acquire() {
     const T* const value = newest_.load(std::memory_order_acquire);
     in_use_.store(value, std::memory_order_release);  // Pairs with collect(): older values are done with.

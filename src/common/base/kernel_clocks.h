@@ -24,7 +24,7 @@ constexpr double kKernelSteering = 0.226;
   return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
 }
 
-// For the clocks that always exist.
+// Reads one of the clocks that always exist.
 [[nodiscard]] inline Nanos read_clock(clockid_t clock) { return try_read_clock(clock).value_or(Nanos{}); }
 
 [[nodiscard]] inline Nanos utc_now() { return read_clock(CLOCK_REALTIME); }

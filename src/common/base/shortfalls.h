@@ -31,7 +31,7 @@ enum class Shortfall : std::uint8_t {
 };
 constexpr std::size_t kShortfalls = static_cast<std::size_t>(Shortfall::kPriorityCgroup) + 1;
 
-// In place of an errno, from a caller that has logged the reason itself.
+// A caller passes this in place of an errno if it has logged the reason itself.
 constexpr int kAlreadyLogged = -1;
 
 inline std::array<std::atomic<int>, kShortfalls> shortfall_errors{};

@@ -42,7 +42,8 @@ struct Origins {
 CLI::Option* add_path(CLI::App& app, const std::string& flag, std::filesystem::path& path,
                       const std::string& help);
 
-// In a file it is taken as it was typed, even if that looks like a number.
+// Adds a setting whose value is a name. In a file it is taken as it was typed, even if that looks like a
+// number.
 CLI::Option* add_name(CLI::App& app, const std::string& flag, std::string& name, const std::string& help);
 
 // Throws BadInput if the path exists and is not a folder, or lies under something that is not.
@@ -63,7 +64,8 @@ void add_sleep_hook(CLI::App& app, std::string& stage);
 
 [[nodiscard]] CLI::Validator one_of(const std::vector<std::string>& words);
 
-// For a path. An empty one is usually a shell variable that was never set, and would mean the working folder.
+// Refuses an empty path. That is usually a shell variable that was never set, and would mean the working
+// folder.
 [[nodiscard]] inline CLI::Validator not_empty() {
   return {[](const std::string& text) { return std::string(text.empty() ? "must not be empty" : ""); }, ""};
 }

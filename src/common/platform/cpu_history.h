@@ -10,7 +10,7 @@
 
 namespace cotime::platform {
 
-// In order, and whether or not this process may use them.
+// The CPUs that are online, in order, whether or not this process may use them.
 [[nodiscard]] std::vector<int> online_cpus(const std::filesystem::path& root = "/");
 
 // Rises whenever a CPU has been brought online, also one that was online before. On a host, KVM may then move

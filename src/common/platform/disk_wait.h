@@ -10,7 +10,7 @@
 
 namespace cotime::platform {
 
-// For one piece of work.
+// Make one of these for each piece of work.
 class DiskWait {
  public:
   explicit DiskWait(Nanos limit = std::chrono::seconds{5});
@@ -18,7 +18,8 @@ class DiskWait {
   // On the thread that does the work.
   void begin();
 
-  // For one other thread. It adds the time since its last call, unless the worker could be running.
+  // Whether the worker has waited too long for the disk. One other thread calls this. Each call adds the time
+  // since the last, unless the worker could be running.
   [[nodiscard]] bool has_hung();
 
  private:

@@ -38,7 +38,8 @@ namespace cotime::platform {
   return (folder.st_mode & (S_IWGRP | S_IWOTH)) != 0 && facts.st_uid != folder.st_uid;
 }
 
-// Those that we use, without asking the file system's server, which may hang. The rest is as for fstatat().
+// The fields of `stat` that cotime uses, from the kernel's cache, since the file system's server may hang.
+// The other arguments are as for fstatat().
 [[nodiscard]] inline struct stat cached_facts_of(const std::filesystem::path& path, int flags = 0,
                                                  int from = AT_FDCWD) {
   struct statx cached{};
@@ -55,7 +56,7 @@ namespace cotime::platform {
   return facts;
 }
 
-// By the system clock. 0 if that is not known.
+// When the file was made, by the system clock. 0 if that is not known.
 [[nodiscard]] inline std::chrono::nanoseconds birth_of(const std::filesystem::path& path) {
   struct statx facts{};
   ::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &facts);

@@ -11,14 +11,14 @@
 
 namespace cotime::platform {
 
-// For a program of ours: from now on, any lost page turns into zeros, until Mapping::restore().
+// cotime's own programs call this. From then on, any lost page turns into zeros, until Mapping::restore().
 void survive_lost_pages();
 
 // How often that has happened.
 [[nodiscard]] std::uint64_t lost_pages();
 
-// For a library: a page that is lost in this range turns into zeros, and sets `lost`. Any other SIGBUS goes
-// to whatever the program had set up. False if there is no memory to note the range in.
+// A library calls this instead. A page that is lost in this range turns into zeros, and sets `lost`. Any
+// other SIGBUS goes to whatever the program had set up. False if there is no memory to note the range in.
 [[nodiscard]] bool guard_against_loss(const void* start, std::size_t size, std::atomic<bool>& lost) noexcept;
 void stop_guarding(const void* start) noexcept;
 

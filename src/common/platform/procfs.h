@@ -24,7 +24,7 @@ constexpr const char* kDetachedProcess = "cotime-disk";
 
 [[nodiscard]] std::string name_of_program(pid_t process);
 
-// Of the `stat` in a process's or a thread's folder, from its state on. Empty if that cannot be read.
+// The text of `stat` in a process's or a thread's folder, from its state on. Empty if that cannot be read.
 [[nodiscard]] std::string facts_after_name(const std::filesystem::path& folder);
 
 // Names this process's PID namespace. A later one may get the same number, but not the same start.

@@ -14,7 +14,7 @@
 
 namespace cotime::platform {
 
-// Of the thread that constructs it. It does not allocate.
+// Measures the thread that constructs it. It does not allocate.
 class RunDelay {
  public:
   struct Waits {

@@ -16,7 +16,7 @@ namespace cotime::platform {
 // cannot be sent now is tried again with each sign of life.
 void notify_supervisor(std::string_view state);
 
-// For systemd's watchdog.
+// Resets systemd's watchdog.
 void send_sign_of_life();
 
 // True if systemd made the folder for this process, and it has been deleted or replaced since. The sandbox

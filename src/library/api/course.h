@@ -20,8 +20,8 @@ class Course {
   // Takes the newest sample, and keeps what earlier daemons proved of the rate.
   [[nodiscard]] Course followed_by(const std::optional<records::Translation>& latest, Scale scale) const;
 
-  // For a reading that was taken after the sample. Each break in the line adds to its disruptions. It is
-  // UNSYNCED if there is no translation.
+  // Translates a reading that was taken after the sample. Each break in the line adds to its disruptions. The
+  // result is UNSYNCED if there is no translation.
   [[nodiscard]] cotime_reading at(const cotime_reading& reading, Watch watch) const;
 
   [[nodiscard]] HostTime last_sample() const { return sampled_at_; }

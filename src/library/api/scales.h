@@ -57,7 +57,7 @@ inline Int128 on_scale(Scale scale, const records::Calendar& calendar, Int128 ev
   return has_leapt(calendar, even) ? even - calendar.leap.count() * kSecond : even;
 }
 
-// Of the system clock against the segment's line, at a moment within `uncertainty` of `time`.
+// The error of the system clock against the segment's line, at a moment within `uncertainty` of `time`.
 inline double line_error(const records::Segment& segment, bool reaches_on, HostTime time,
                          double uncertainty) {
   const double age = real(time - segment.until) + uncertainty;

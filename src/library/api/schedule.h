@@ -24,7 +24,7 @@ class Schedule {
     return checked(std::chrono::seconds{1}, hz, phase);
   }
 
-  // In ns, rounded down. Two ticks may be 1 ns further apart.
+  // The period in ns, rounded down. Two ticks may be 1 ns further apart.
   [[nodiscard]] constexpr std::int64_t period() const { return period_; }
 
   [[nodiscard]] constexpr std::int64_t time_of(std::int64_t number) const {

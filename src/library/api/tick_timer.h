@@ -28,8 +28,8 @@ class TickTimer {
   // The same aim may be another moment from now on.
   void forget_aim() { aim_.store(kNoAim, std::memory_order_relaxed); }
 
-  // For a tick that is `time_left()` away. `aim` names it, so that a spin sets the timer only once. The time
-  // is absolute, since the thread may lose its CPU at any point.
+  // Sets the timer for a tick that is `time_left()` away. `aim` names that tick, so that a spin sets the
+  // timer only once. The time is absolute, since the thread may lose its CPU at any point.
   template <class TimeLeft>
   void set(std::int64_t aim, TimeLeft time_left) {
     if (is_set_for(aim) || !hold_.try_take()) return;

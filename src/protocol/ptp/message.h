@@ -12,7 +12,7 @@ namespace cotime::ptp {
 
 enum class MessageType : std::uint8_t { kSync = 0, kDelayReq = 1, kFollowUp = 8, kDelayResp = 9 };
 
-// From a message's first byte. It may be none of the four.
+// The type that a message's first byte gives. It may be none of the four.
 [[nodiscard]] constexpr MessageType type_in(std::uint8_t first_byte) {
   return static_cast<MessageType>(first_byte & 0x0FU);
 }

@@ -18,7 +18,7 @@ constexpr Nanos kStreamingSpan = 2 * kPollingSpan;
 [[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale, HostTime entered,
                                      HostTime t4);
 
-// For a streamed request, from a poll that found it refreshed.
+// The reply to a streamed request, made from a poll that found the request refreshed.
 [[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale,
                                      const ArrivalSample<HostTime>& sample);
 

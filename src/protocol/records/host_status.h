@@ -145,7 +145,8 @@ struct alignas(64) HostStatus {
     return drawn;
   }
 
-  // For a guest that has suspended itself. It cannot read the host's clock, so the marker goes undated.
+  // A guest calls this after it has suspended itself. It cannot read the host's clock, so the marker has no
+  // date.
   void raise_own_marker() {
     static_cast<void>(change_marker({}));
     marker.store(marker.load() + 1, std::memory_order_relaxed);
@@ -165,15 +166,15 @@ struct alignas(64) HostStatus {
   // The reference stepped, broke its steering limit or failed. Guests start again from fresh evidence.
   void raise_alarm() { alarm_with(0); }
 
-  // The same where it could only not be read, and may have been right throughout.
+  // Raises a warning that the reference could not be read. It may have been right throughout.
   void warn_of_blindness() { alarm_with(Signal::kBlind, Signal::kOneWarning); }
 
-  // And where nothing is known of it either way.
+  // Raises a warning when it is not known whether the reference was right.
   void raise_warning() { alarm_with(0, Signal::kOneWarning); }
 
   // An alarm, and no guest has a bound until clear_alarm().
   void hold_alarm() { alarm_with(Signal::kHeld); }
-  // Likewise, but before anything has happened, as when the host is about to suspend.
+  // Raises a warning and holds it, before anything has happened, as when the host is about to suspend.
   void hold_warning() { alarm_with(Signal::kHeld, Signal::kOneWarning); }
   void clear_alarm() {
     change([](std::uint64_t word) { return word & ~Signal::kHeld; });
@@ -209,7 +210,7 @@ struct alignas(64) HostStatus {
     host_time_ns.store(0);
   }
 
-  // Before the region is deleted or replaced. Whoever still maps it has no bound again.
+  // Call this before the region is deleted or replaced. Whoever still maps it never has a bound again.
   void make_void() { alarm_with(Signal::kVoid); }
 
   // Only a reference that can be set ends its timescale by a step.
@@ -224,8 +225,8 @@ struct alignas(64) HostStatus {
     return clock == CLOCK_TAI || clock >= kPtpDevice;
   }
 
-  // For a daemon that admits the guest, or begins another timescale. `unstepped` is one that is known to
-  // have ended with no step, or 0.
+  // The daemon calls this when it admits the guest, or begins another timescale. `unstepped` is a timescale
+  // that is known to have ended with no step, or 0.
   void serve(std::uint64_t new_timescale, std::int64_t new_reference, std::uint64_t unstepped = 0) {
     const std::uint64_t before = timescale.load();
     if (before != 0 && before != new_timescale) {

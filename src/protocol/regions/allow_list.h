@@ -43,12 +43,12 @@ class AllowList {
   template <class Region>
   void accept(const platform::Mapping& file);
 
-  // For a file that an earlier record had accepted.
+  // Enters a file that an earlier record had accepted.
   void enter(const platform::Mapping& file);
 
   void forget(const platform::Mapping& file);
 
-  // For a region that has gone, and that its guest may still have. One that `had_notice` needs no marker.
+  // Notes a region that has gone, and that its guest may still have. One that `had_notice` needs no marker.
   void note_loss(const platform::Mapping& file, bool had_notice);
   // Once nobody has it, and once nobody has any lost region of its guest.
   void end_loss(const platform::Mapping& file);
@@ -58,9 +58,11 @@ class AllowList {
   // Only of that time: no application is left on a region that the guest lost before this record began.
   void note_freed(const platform::Mapping& file);
 
-  // For the first daemon of a boot: no region can have been served and lost before this record began.
+  // The first daemon of a boot calls this, since no region can have been served and lost before this record
+  // began.
   void note_complete();
-  // For any other. If the record shows no trace of the earlier one, it has taken the place of a lost record.
+  // Any later daemon calls this. If the record shows no trace of the earlier daemon, it has taken the place
+  // of a lost record.
   void note_earlier_daemon();
   // An earlier record may have listed a lost region that this one lacks.
   void note_lost_record();

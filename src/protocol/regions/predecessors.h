@@ -60,10 +60,10 @@ enum class Record : bool { kPrune, kMend };
 // It looks only if the folder may have lost one.
 [[nodiscard]] Strays find_strays(const std::filesystem::path& folder, Record record);
 
-// By any record, even one that does not go back to the boot.
+// Goes by any record, even one that does not go back to the boot.
 [[nodiscard]] bool may_have_lost_a_vm(const std::filesystem::path& folder);
 [[nodiscard]] bool lists_a_lost_region(const std::filesystem::path& folder);
-// By a record that goes back to the boot.
+// Goes only by a record that goes back to the boot.
 [[nodiscard]] bool has_lost_a_region(const std::filesystem::path& folder);
 [[nodiscard]] bool has_lost_a_vm(const std::filesystem::path& folder);
 

@@ -13,7 +13,7 @@ namespace cotime::transport {
 constexpr std::size_t kPrivateDeviceSize = kRegionSize;
 constexpr std::size_t kRingDeviceSize = 2 * kRegionSize;
 
-// Of the namespace in every pmem device that holds a private region.
+// The UUID of the namespace in every pmem device that holds a private region.
 constexpr std::string_view kNamespaceUuid = "3f0c7a52-9b1e-4d66-8c35-636f74696d65";
 
 }  // namespace cotime::transport

@@ -107,7 +107,8 @@ struct GuestRegion {
   // The agent's note of failed assumptions, for a successor that finds the clock page lost.
   alignas(128) std::array<std::byte, 1024> failure_note;
 
-  // For the agent, before each report. The region may have been replaced or zeroed since the last.
+  // The agent calls this before each report, since the region may have been replaced or zeroed since the
+  // last.
   void state_version(std::uint64_t agent_id, std::uint64_t tick_scale = 0) {
     const auto version =
         Snapshot<records::AgentVersion>::of({.agent_id = agent_id, .tick_scale = tick_scale});

@@ -49,7 +49,7 @@ class alignas(4096) TranslationPage {
     return show(Snapshot<records::Translation>::of(later));
   }
 
-  // For a page's only writer.
+  // Use this only if the page has a single writer.
   void publish(const Snapshot<records::Translation>& snapshot, const records::Segment& segment) {
     static_cast<void>(publish(snapshot, segment, [](void* to, const void* from, std::size_t count) {
       for (std::uint64_t word = 0; count-- > 0;) {
@@ -71,7 +71,7 @@ class alignas(4096) TranslationPage {
     }
   }
 
-  // For the daemon. One try only, since a guest could keep latest() going.
+  // Reads the page for the daemon. It tries only once, since a guest could keep latest() retrying.
   [[nodiscard]] std::optional<records::Translation> last_published() const {
     return copies_[turn_.load(std::memory_order_relaxed) % 2].load().value();
   }

@@ -29,7 +29,7 @@ class AgentMachine {
   // For what comes from outside the rounds: an earlier agent's proof, a calibration, consent to a new epoch.
   [[nodiscard]] sync::Synchronizer& synchronizer() { return synchronizer_; }
 
-  // Those of the round that is under way, or has just ended.
+  // The samples of the round that is under way, or has just ended.
   [[nodiscard]] const auto& samples() const { return samples_; }
   // From Checked to Published: the sample of each round that has kept the model since the last Publish.
   [[nodiscard]] const auto& spot_checks() const { return spot_checks_; }

@@ -21,7 +21,7 @@ namespace cotime::rounds {
 // wake-up.
 constexpr Nanos kTick = sync::kDefaultPeriod;
 
-// Of those that a guest chooses by itself.
+// The longest period that a guest chooses by itself.
 constexpr Nanos kSlowestPeriod = 16 * kTick;
 
 // How long a guest rests after a round in which it spun in vain, on a crowded host. Twice this is the most

@@ -26,7 +26,8 @@ class Margin {
     return evidence_.has_wide_envelope() && room() < evidence_.least_growth(age) * real(length);
   }
 
-  // From the middle's bound to the limit, in nanoseconds. Negative if the interval is too wide.
+  // How far the bound of the interval's middle is below the SYNCED limit, in nanoseconds. Negative if the
+  // interval is too wide.
   [[nodiscard]] double room() const { return real(kSyncedLimit) - proved_.offset.width() / 2; }
 
   // The nearest offset to `wanted` that a clock at `clock` can be sent to without losing SYNCED.

@@ -62,7 +62,7 @@ class Policy {
 
   [[nodiscard]] clock::ClockModel steer(const clock::ClockModel& current, const Round& round);
 
-  // In place of steer(), for a round that was sampled and left the model as it was.
+  // Call this in place of steer(), for a round that was sampled and left the model as it was.
   void note_spot_check(RawTime now);
 
   [[nodiscard]] Nanos period() const { return period_; }

@@ -47,13 +47,15 @@ class Synchronizer {
   // missing or was gathered under other settings, the next model withdraws the page's bound.
   void resume(const clock::ClockModel& model, const Evidence* kept, const Memory* memory);
 
-  // After resume: the last report of that agent on the same epoch, for what it had learned.
+  // Call this after resume, with that agent's last report on the same epoch. It takes over what that agent
+  // had learned.
   void take_over(const records::SyncReport& earlier);
 
-  // After resume, between rounds: what an earlier agent had seen fail. Any news withdraws the bound.
+  // Takes what an earlier agent had seen fail. Call it after resume, and between rounds. Any new failure
+  // withdraws the bound.
   void recall(FailureRecord noted);
 
-  // For the next agent. Keep these after each steer, before the model is published.
+  // The next agent resumes from these. Store them after each steer, before the model is published.
   [[nodiscard]] const Evidence& evidence() const { return evidence_; }
   [[nodiscard]] const Memory& memory() const { return memory_; }
 

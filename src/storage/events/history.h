@@ -37,13 +37,14 @@ struct History {
   Periods unknown_guests;  // When a host that is asked about all its guests may have had others too.
 };
 
-// Of `guest`, or of all if it is empty. If `regions` is given, what they show is added.
+// The history of `guest`, or of all guests if that is empty. If `regions` is given, what they show is added.
 [[nodiscard]] History host_history(const std::filesystem::path& logs, const std::filesystem::path& regions,
                                    const std::string& guest, const Question& question);
 
 [[nodiscard]] History utc_history(const std::filesystem::path& logs, const Question& question);
 
-// Of the guest of that `name`, or else of all that share the folder. Throws if it has a daemon's log.
+// The history of the guest of that `name`, or else of all that share the folder. Throws if the folder has a
+// daemon's log.
 [[nodiscard]] History guest_history(const std::filesystem::path& state,
                                     const std::optional<std::string>& name, const Question& question);
 

@@ -118,7 +118,7 @@ struct GuestSample {
   Nanos away_since = Nanos::max();        // At the latest, if nobody saw that guest leave.
 };
 
-// By two dates of the machine's boot.
+// Whether two dates of the machine's boot show the same pass of the system clock.
 [[nodiscard]] bool is_same_pass(Nanos booted, Nanos other);
 
 // Whether a record would be the same without `one`, if it got the two on either side.

@@ -14,7 +14,7 @@ namespace cotime::events {
 class Timescales {
  public:
   Timescales() = default;
-  // From describe(). It is empty if that is damaged.
+  // Reads what describe() wrote. The result is empty if that is damaged.
   explicit Timescales(const nlohmann::json& described);
 
   void note(const Moment& now);

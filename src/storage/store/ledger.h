@@ -14,7 +14,8 @@
 
 namespace cotime::store {
 
-// For each region. A guest that poses as ever new ones can use no more room than this.
+// The most displaced records that one region keeps. A guest that poses as ever new ones can use no more room
+// than this.
 constexpr std::size_t kMostDisplaced = 16;
 
 using Records = std::map<std::uint64_t, Record>;  // By region.
