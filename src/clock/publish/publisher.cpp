@@ -40,15 +40,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
   // So that a missing guard is known before it is needed.
   static_cast<void>(transport::DeadlineStore(transport::kMostAllowed));
   PageOwner::Found found = owner_.find();
-  if (found.files) {
-    // Nothing more may be published on a page whose readers miss the markers.
-    if (!found.has_region || PageOwner::was_lost(*found.files)) found.files->notes.lost = true;
-    writer_.emplace(found.files->notes.shared, faults_);
-    inherited_ = writer_->current();
-    const auto note = note_in(found.files->page, found.files->ceiling_file);
-    if (note && owner_.is_of_this_boot(note->boot) && note->epoch == epoch_of(writer_->entry())) adopt(*note);
-    saved_state_ = CeilingArea::of(found.files->ceiling_file).saved_state_for(note_);
-  }
+  if (found.files) read_found_files(*found.files, found.has_region);
   if (found.files && found.has_ceiling && !writer_->lost()) {
     owner_.resume(*found.files);
     files_ = std::move(found.files);
@@ -66,6 +58,17 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
   catch_up();
   caught_up_ = true;
   calls_for_mending_ |= !owner_.has(*files_);
+}
+
+// Takes up the model, the note and the saved state that an earlier agent left.
+void Publisher::read_found_files(Files& files, bool has_region) {
+  // Nothing more may be published on a page whose readers miss the markers.
+  if (!has_region || PageOwner::was_lost(files)) files.notes.lost = true;
+  writer_.emplace(files.notes.shared, faults_);
+  inherited_ = writer_->current();
+  const auto note = note_in(files.page, files.ceiling_file);
+  if (note && owner_.is_of_this_boot(note->boot) && note->epoch == epoch_of(writer_->entry())) adopt(*note);
+  saved_state_ = CeilingArea::of(files.ceiling_file).saved_state_for(note_);
 }
 
 // What the files at the page's path still said as they were ended.

@@ -95,6 +95,7 @@ class Publisher {
  private:
   struct Leftovers;
 
+  void read_found_files(Files& files, bool has_region);
   void replace(PageOwner::Found& found);
   [[nodiscard]] Leftovers end_found_files(const PageOwner::Found& found, const Files& next);
   void go_on_from(MappedFiles next, LostClock& remains, const std::optional<Reach>& reach, bool has_region);

@@ -114,6 +114,12 @@ class Sleeper {
       ledger()->unfit_period = step;
   }
 
+  // A wait that does not spin is woken at the tick itself, so it has no wake-up advance.
+  void tell_agent(const Aim& aim) const {
+    const bool spins = aim.on_tick && aim.left >= kLeastSpare;
+    tell_of_sleep(loop_.period(), aim.left, aim.left, spins ? std::nullopt : std::optional{0});
+  }
+
   int wait(std::int64_t deadline, bool is_tick) {
     ::pthread_testcancel();  // A short wait only spins.
     const KeptErrno kept;
@@ -124,9 +130,7 @@ class Sleeper {
       loop_.follow(trust.fix);
       const Aim aim = loop_.aim_at(deadline, trust.fix);
       loop_.stay_leader(aim.time);
-      if (is_tick && spare == 0)
-        tell_of_sleep(loop_.period(), aim.left, aim.left,
-                      aim.on_tick && aim.left >= kLeastSpare ? std::nullopt : std::optional{0});
+      if (is_tick && spare == 0) tell_agent(aim);
       spare = std::max(spare, aim.left);
       const std::int64_t short_of = left_after_stage(aim);
       const Aim::End end = aim.approach(spare >= kLeastSpare, short_of);

@@ -71,6 +71,7 @@ class Timer {
   // timer_table.cpp
   [[nodiscard]] static std::span<Timer> table();
   [[nodiscard]] static Timer* find_place(int file);
+  [[nodiscard]] bool try_to_take(int file, bool reuses);
   [[nodiscard]] bool has_number(int file, Identity identity) const;
   [[nodiscard]] bool has_number(int file) const { return has_number(file, identity_of(file)); }
   [[nodiscard]] bool is_set_in_kernel(int file) const;

@@ -27,6 +27,16 @@ void for_each_piece(std::uint64_t& count, const iovec* parts, Copy copy) {
   }
 }
 
+std::uint64_t load_count(const iovec* parts) {
+  std::uint64_t count = 0;
+  for_each_piece(count, parts, [](void* own, void* theirs, auto size) { std::memcpy(own, theirs, size); });
+  return count;
+}
+
+void store_count(std::uint64_t count, const iovec* parts) {
+  for_each_piece(count, parts, [](void* own, void* theirs, auto size) { std::memcpy(theirs, own, size); });
+}
+
 bool is_ready(int file) {
   pollfd expired{file, POLLIN, 0};
   return COTIME_NEXT(poll)(&expired, 1, 0) == 1;
@@ -234,6 +244,7 @@ ssize_t Timer::read(const Read& call) {
   return result;
 }
 
+// Reads the kernel's timer until one of its expiries is the program's too.
 ssize_t Timer::read_until_given(const Read& call) {
   const bool in_stages = armed_for_ > kernel_now() + kLongestStage && call.blocks();
   if (in_stages) rearm(call.file, true);
@@ -241,16 +252,16 @@ ssize_t Timer::read_until_given(const Read& call) {
     const std::uint64_t settings = settings_;
     const std::uint64_t early_for = armed_for_ != 0 ? settings : 0;
     const ssize_t got = call.pass_on(call);
-    std::uint64_t count = 0;
     if (got < 0 && in_stages) rearm(call.file, false);
-    if (got != sizeof count || (period_ == 0 && early_for == 0)) return got;
-    for_each_piece(count, call.parts,
-                   [](void* own, void* theirs, auto size) { std::memcpy(own, theirs, size); });
+    if (got != sizeof(std::uint64_t)) return got;
+    const bool is_unmoved = period_ == 0 && early_for == 0;
+    if (is_unmoved) return got;
+
+    std::uint64_t count = load_count(call.parts);
     const Answer given = answer(call, count, early_for, in_stages);
     if (given == Answer::kInterrupted) return with_errno(EINTR);
     if (given == Answer::kWouldBlock) return with_errno(EAGAIN);
-    for_each_piece(count, call.parts,
-                   [](void* own, void* theirs, auto size) { std::memcpy(theirs, own, size); });
+    store_count(count, call.parts);
     if (given == Answer::kGiven) return got;
   }
 }

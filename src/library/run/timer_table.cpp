@@ -72,16 +72,20 @@ Timer* Timer::find_place(int file) {
   if (identity_of(file) == Identity::kUnknown) set_identity(file, new_identity());
   for (const bool reuses : {false, true}) {
     for (Timer& timer : timers) {
-      if (!reuses && timer.file_ != -1 && !timer.has_number(file)) continue;
-      const Lock lock(timer);
-      if (timer.has_number(file)) return &timer;  // Another thread is setting it too.
-      if (timer.file_ == -1 || (reuses && !timer.find_open_number())) {
-        timer.hand_over(file);
-        return &timer;
-      }
+      if (timer.try_to_take(file, reuses)) return &timer;
     }
   }
   return nullptr;
+}
+
+// True if this place is now the descriptor's. Only with `reuses` is it taken from a timer that has ended.
+bool Timer::try_to_take(int file, bool reuses) {
+  if (!reuses && file_ != -1 && !has_number(file)) return false;
+  const Lock lock(*this);
+  if (has_number(file)) return true;  // Another thread is setting it too.
+  const bool is_free = file_ == -1 || (reuses && !find_open_number());
+  if (is_free) hand_over(file);
+  return is_free;
 }
 
 // Gives this place in the table to the timer at `file`, or frees it if that is -1.
