@@ -512,7 +512,8 @@ def judge(inspector, folder):
     """The folder holds faults.json, which is a scenario plus `start_ns`, and a folder for each guest."""
     scenario = json.loads((folder / "faults.json").read_text())
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        guests = list(pool.map(lambda n: GuestChecks(inspector, folder, scenario, n), range(scenario["guests"])))
+        guests = list(pool.map(lambda n: GuestChecks(inspector, folder, scenario, n),
+                               range(scenario["guests"])))
     judge_spread(guests, polls=scenario.get("host_mode") == "poll")
     if "signs_of_life" in scenario:
         commands.judge_signs_of_life(guests[0], scenario["signs_of_life"])
