@@ -16,7 +16,7 @@ Then read [spot checks](spot-checks.md), [the standby](standby.md) and [the stat
 Three things help in reading it:
 
 - **Some commits are gone.** The commits between 9da0c2ea (release 0.7.0) and aa4235be were folded into one, which is aa4235be. So their hashes, which many files name, no longer resolve. Nearly all earlier ones do.
-- **Older files use older words.** The source has since taken the field's own words for some things, and some files and tests that are named here have moved or gone.
+- **Older files use older words.** The source has since taken [the field's own words](names.md) for some things, and some files and tests that are named here have moved or gone.
 - **The authors and the reviewers were models.** A "tester" or a "second reader" is a model that did not write the code in question.
 
 ## Decisions
@@ -173,6 +173,7 @@ A decision that no longer describes the product opens with a notice that links t
 - [Tests that get one try](ci.md)
 - [A test run that fits on two cores](build-time.md) (*superseded in part*)
 - [Folders that show the parts](layout.md)
+- [The field's words in the source](names.md)
 - [Making the product smaller](size.md)
 - [Making the library smaller](size-of-the-library.md)
 

@@ -6,6 +6,8 @@ The product is `src` without `src/sim`:
 
     git grep -c '' COMMIT -- src ':!src/sim' | awk -F: '{ lines += $3 } END { print lines }'
 
+That was for 0.6.0, as are the next sections. The last one is about [0.8.0](#from-070-to-080), which missed its own aim too.
+
 ## Where it grew
 
 It had 35,468 lines at 0.5.0 (ba1bd4e), 41,406 at 7a02b92, and 43,025 at d1894e0, after all the changes below. In this table each file is counted whole, under its main job.
@@ -107,3 +109,46 @@ Anything much larger is a promise. For example, 490 lines find a guest whose reg
 The product can reach 0.5.0's size only if some of those promises, or some new features, are given up.
 
 The release has about 43,300 lines. [The library's side](size-of-the-library.md) has its own account.
+
+## From 0.7.0 to 0.8.0
+
+The aim for 0.8.0 was to stay within 0.7.0's size. **That was missed too.** By the command at the top, 0.7.0 (9da0c2ea) has 51,443 lines, and 53df218f, just before the release, has 60,821. That is 18% more.
+
+In this table each of 0.7.0's files is counted in the folder that it has [since moved to](layout.md). The counts are exact. The reasons come from the files that are new or gone, and from the changelog: we did not trace every line to a change.
+
+| folder | 0.7.0 | 0.8.0 | growth | mainly because of |
+|---|---|---|---|---|
+| `tools/cli/top` | 0 | 1,119 | 1,119 | [`cotime top`](top.md) is new: a scraper, a parser of metrics, the layout and the screen |
+| `hypervisor` | 3,251 | 4,202 | 951 | [Launches without libvirt](launch-without-libvirt.md), the [nvdimm carrier](nvdimm-carrier.md) with its watcher, and [a VM's stated rate](stated-rate-of-a-vm.md) |
+| `agent` | 4,060 | 4,974 | 914 | 691 lines are in new files: the [causes of dropouts](dropout-causes.md), which time exchanges have confirmed, the report's dates and totals, and housekeeping in the [slack](slack.md) |
+| `library/run` | 3,017 | 3,897 | 880 | [Loops that follow another clock](steered-loops.md), and [relative sleeps](relative-sleeps.md). The timer and the period detector were also split into named steps |
+| `tools/cli` | 5,181 | 6,009 | 828 | 642 lines are in new files: the doctor's checks of [a cell](cell.md) and of the daemon's cores, the commands `launch` and `top`, and the check of which programs can be preloaded |
+| `daemon/standby` | 0 | 739 | 739 | [The standby](standby.md) is new |
+| the rest of `daemon` | 5,263 | 5,866 | 603 | State that is shared with the standby, the measurement for [the stated rate](stated-rate.md), and guests that stay in an earlier folder. The code for 0.5.0's agents went |
+| `common` | 5,411 | 6,009 | 598 | [Locked memory](locked-memory.md), keeping off isolated cores, and a rescuer and watchdog that [sleep while all is well](idle-agent.md) |
+| `servo` | 3,877 | 4,428 | 551 | [Spot checks](spot-checks.md), the stated rate, and rounds in the slack |
+| `daemon/utc` | 1,474 | 2,020 | 546 | Translations that both processes write, more ways to [ask the time daemon](time-source.md), and the [grandmaster's quality](grandmaster-quality.md) |
+| `protocol` | 4,484 | 4,843 | 359 | Records of who serves and of the agent's version, and a longer record of regions. The account for 0.5.0 went |
+| `storage` | 5,246 | 5,575 | 329 | Dates across timescales, and calibration that is no longer copied for guests that have left |
+| `library/api` | 2,331 | 2,607 | 276 | Cycles at a rate in hertz, and the host's quality |
+| `clock/page` | 4,146 | 4,409 | 263 | The table in which cycles tell the agent when they sleep, and many small changes |
+| READMEs | 0 | 234 | 234 | Each folder now has one |
+| `monitor` | 776 | 964 | 188 | [The standby's state](seeing-the-standby.md) |
+| `tools/qualify` | 770 | 807 | 37 | The check of a stated rate |
+| `clock/publish` | 2,156 | 2,119 | −37 | Taking over 0.5.0's page went, which was 167 lines in two files |
+| all | 51,443 | 60,821 | 9,378 | |
+
+| kind of line | 0.7.0 | 0.8.0 | growth |
+|---|---|---|---|
+| code, with the CMake files | 33,293 | 38,892 | 5,599 |
+| blank | 8,012 | 9,468 | 1,456 |
+| comments on lines of their own | 4,454 | 5,526 | 1,072 |
+| includes and namespaces | 5,684 | 6,701 | 1,017 |
+| READMEs | 0 | 234 | 234 |
+
+So most of the growth is again features that the last release lacks. Dropping the support for programs of 0.6.0 and earlier gave back little: the four files that went whole had 255 lines.
+
+About 750 of the new lines change no behaviour. The count was 60,068 at aa4235be. After that, long functions were split, comments became whole sentences, things got [plainer names](names.md), and the folders got their READMEs.
+We chose that over the smaller count.
+
+We searched once more for dead code, as names that a header declares and that occur nowhere else in `src` but at their definition. We found none. That search misses a function that shares its name with another.
