@@ -331,6 +331,7 @@ That would break the promise that a stamp keeps its bound through a disruption, 
 **crowd-boots-late.** Several cures were built and kept, and every bound is true. It is no proof, and the runs that left out the locks had a meeting that has since been taken out.
 Left to try: [shorter rests for the first dozen rounds](../crowds.md#what-limits-512-guests-now), and a start that does not copy the folder's whole record.
 
-### A wrong answer that is not among the known issues
+### A wrong answer that was not among the known issues
 
-**early-pause-stretches-a-boot** says that it is open, with no test and no attempt. So the known issues leave it out, since they list only what has a marked test. The audit errs towards bad there, and no reading is wrong.
+**early-pause-stretches-a-boot** said that it was open, with no test and no attempt. So the known issues left it out, since they list only what has a marked test. It still shows, in seven runs of seven, and now has a test and a row.
+It is open, with a patch that is unfinished. The audit errs towards bad there, and no reading is wrong.

@@ -10,6 +10,7 @@
 #include "servo/rounds/timetable.h"
 #include "storage/events/files.h"
 #include "storage/events/record.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::guest {
@@ -87,6 +88,26 @@ TEST_F(LogInACrowd, ALineSaysHowLongItsRoundHasWaited) {
   show(clock::Status::kHoldover);
   tick_until_written(3);
   EXPECT_GE(events::read_events(options_.state).back().at("age_ns"), 5'000'000'000);
+}
+
+// The guest was paused for 30 s between a round and its line, and the agent has had no round since.
+TEST_F(LogInACrowd, ALinesAgeIncludesAPauseThatFollowedItsRound) {
+  using namespace std::chrono_literals;
+  records::GuestReport& report = round_.report;
+  report.dropouts = 1;
+  report.epoch = 1;
+  report.error = 400ns;
+  report.period = 8ms;
+  report.time = report.paired_host = HostTime{100s};
+  records::HostStatus& host = region_->as<transport::GuestRegion>().host_status;
+  host.timescale = report.epoch;
+  host.host_time_ns = ns(HostTime{130s});
+  ++host.marker;
+  show(clock::Status::kHoldover);
+  tick_until_written(3);
+  const Nanos age{events::read_events(options_.state).back().at("age_ns").get<std::int64_t>()};
+  known_bug("early-pause-stretches-a-boot", age >= 30s);
+  EXPECT_GE(age, report.period);
 }
 
 // The counter has stood still for 30 s, and the report is from before that.
