@@ -477,7 +477,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
-| [A pause in a guest's first second makes SYNCED time bad](early-pause-stretches-a-boot.md) | **open**, with no test |
+| [A pause in a guest's first second makes SYNCED time bad](early-pause-stretches-a-boot.md) | **open** |
 | [A load that fails is logged as a dropout](failed-load-is-logged-as-a-dropout.md) | **open** |
 | [`audit` said good for a reading that followed a lost page](audit-misses-a-late-follower.md) | **proved limit** |
 | [`audit` says good while an observer that had read ahead has no bound](audit-misses-an-observer-that-read-ahead.md) | **limit of this design** |
