@@ -9,6 +9,7 @@ import subprocess
 import time
 
 from known_bug import known_bug, the_bug
+from plant import Plant
 from rig import PREFIX, wait_for
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -21,7 +22,7 @@ read _; exec "$@" """
 
 def boot(plant, count, script, together=True):
     """Returns the seconds until every guest is SYNCED, which must happen in the end. Unless they must be so
-    `together`, a guest counts once it has been SYNCED."""
+    `together`, a guest counts once it has been SYNCED. It ends the programs."""
     os.sched_setaffinity(0, CORES[:1])
     plant.start_daemon()
     wait_for((plant.regions / "ring").exists, 20, "daemon")
@@ -49,6 +50,10 @@ def boot(plant, count, script, together=True):
     took = time.monotonic() - began
     for guest in guests:  # One by one, each would wait for the core in order to end.
         guest.kill()
+    for program in (*guests, plant.daemon):
+        plant.kill(program)
+    for guest in guests:
+        guest.stdout.close()
     return took
 
 
@@ -58,9 +63,13 @@ def test_every_guest_of_a_dense_boot_is_synced_in_the_end(plant):
 
 @known_bug("crowd-boots-late")
 def test_a_crowd_of_idle_guests_is_synced_within_3_s_of_its_boot(plant):
-    """A fast core may manage 128 guests, so it gets enough to be late on any machine.
-    So many may overload a slow core, on which a few of them are then in HOLDOVER at almost any moment."""
-    took = boot(plant, 384, IDLE_GUEST, together=False)
-    print(f"the last guest took {took:.1f} s")
-    with the_bug():
-        assert took <= 3
+    """How many guests are too many depends on the core's speed, so the crowd grows until one is late.
+    That crowd may overload the core, on which a few guests are then in HOLDOVER at almost any moment."""
+    for count in (256, 384, 576, 864):
+        host = Plant(plant.folder / str(count), plant.regions / str(count))
+        host.folder.mkdir()
+        host.processes = plant.processes  # The fixture ends them after a failure.
+        took = boot(host, count, IDLE_GUEST, together=False)
+        print(f"the last of {count} guests took {took:.1f} s")
+        with the_bug():
+            assert took <= 3
