@@ -1,10 +1,11 @@
 # When each test runs, and on which cores. In a virtual machine, work on other cores takes time from a test too, so
-# the tests that measure microseconds run last, with no compiler or emulator beside them.
+# no real program is tested beside a compiler, and the tests that measure microseconds run last, with no emulator either.
 #
-#   mixed       builds, in the idle class, and every test that is not in the next stage
+#   computing   the labels `build`, in the idle class, and `model`
+#   mixed       every test that is in neither of the other stages. It starts once the builds have ended
 #   measuring   the label `live`, unless the test only waits
 
-add_custom_target(test_stages) # Its properties list each stage's tests.
+add_custom_target(test_stages) # Its properties list the tests that each stage waits for.
 
 # CTest starts long tests first, but a fresh clone has no times of its own. Each run writes Testing/durations.txt in
 # the build, in the format of this file.
@@ -59,10 +60,13 @@ function(cotime_check name label)
 
   if("live" IN_LIST label AND NOT given_WAITS)
     set(stage measuring)
-    set(after $<TARGET_PROPERTY:test_stages,mixed>)
+    set(after "$<TARGET_PROPERTY:test_stages,before_measuring>")
+  elseif("build" IN_LIST label OR "model" IN_LIST label)
+    set(stage computing)
+    set(after "")
   else()
     set(stage mixed)
-    set(after "")
+    set(after "$<TARGET_PROPERTY:test_stages,before_mixed>")
   endif()
 
   if(kind STREQUAL compiles) # Others wait for it, so it starts first.
@@ -78,7 +82,12 @@ function(cotime_check name label)
       math(EXPR index "${part} - 1")
       list(APPEND environment GTEST_TOTAL_SHARDS=${given_PARTS} GTEST_SHARD_INDEX=${index})
     endif()
-    set_property(TARGET test_stages APPEND PROPERTY ${stage} ${test})
+    if(kind STREQUAL compiles)
+      set_property(TARGET test_stages APPEND PROPERTY before_mixed ${test})
+    endif()
+    if(NOT stage STREQUAL measuring)
+      set_property(TARGET test_stages APPEND PROPERTY before_measuring ${test})
+    endif()
     add_test(NAME ${test} COMMAND /usr/bin/python3 -I -B ${PROJECT_SOURCE_DIR}/tests/support/on_cores.py
       ${test} ${stage} ${kind} ${given_PROCESSORS} ${given_COMMAND})
     set_tests_properties(${test} PROPERTIES LABELS "${label}" PROCESSORS ${held} COST ${cost} TIMEOUT 3600

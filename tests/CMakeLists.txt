@@ -22,7 +22,7 @@ function(cotime_sanitized_build name sanitizers)
     COMMAND ${PROJECT_SOURCE_DIR}/scripts/build ${PROJECT_BINARY_DIR}/sanitized/${name} -DCOTIME_TESTS=ON
             -DCOTIME_SANITIZE=${sanitizers} -DCMAKE_BUILD_TYPE=Debug
             "-DCMAKE_CXX_FLAGS_DEBUG=-O1 -D_GLIBCXX_ASSERTIONS" ${ARGN}
-    PROPERTIES FIXTURES_SETUP ${name}_build DEPENDS build_packages) # The emulated VMs wait for that one.
+    PROPERTIES FIXTURES_SETUP ${name}_build DEPENDS build_packages) # All builds at once might not fit in memory.
 endfunction()
 cotime_sanitized_build(address address,undefined unit_tests)
 cotime_sanitized_build(thread thread unit_tests)

@@ -36,7 +36,8 @@ def test_a_test_starts_whenever_ctest_counts_enough_free_cores():
     assert place("own", 2, range(12), running[1:]) is None
 
 
-def test_a_test_that_measures_waits_for_other_work(tmp_path):
+@pytest.mark.parametrize("later_stage", ["mixed", "measuring"])
+def test_only_tests_that_compute_run_beside_other_work(tmp_path, later_stage):
     def start(stage):
         return subprocess.Popen([sys.executable, SUPPORT / "on_cores.py", "it", stage, "shared", "1", "true"],
                                 env=os.environ | {"COTIME_TEST_RUN": str(tmp_path),
@@ -44,10 +45,10 @@ def test_a_test_that_measures_waits_for_other_work(tmp_path):
 
     with (tmp_path / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        measuring = start("measuring")
-        assert start("mixed").wait(60) == start("mixed").wait(60) == 0
-        assert measuring.poll() is None
-    assert measuring.wait(60) == 0
+        waiting = start(later_stage)
+        assert start("computing").wait(60) == start("computing").wait(60) == 0
+        assert waiting.poll() is None
+    assert waiting.wait(60) == 0
 
 
 def run_tests(folder, text, parts=1):
