@@ -6,6 +6,7 @@
 
 #include <fstream>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <utility>
 
@@ -42,6 +43,14 @@ class Rescue : public testing::Test {
       platform::prepare_timing_thread(core);
       work();
     });
+  }
+
+  // Its thread shares the controller's core. From another core it would take a stall of this one for a crowd
+  // of agents, and rest for longer than the controller runs.
+  [[nodiscard]] std::unique_ptr<Rescuer> rescuer_on_the_core(const Pulses& watched) const {
+    std::unique_ptr<Rescuer> rescuer;
+    on_the_core([&] { rescuer = std::make_unique<Rescuer>(watched, 99); }).join();
+    return rescuer;
   }
 
   // Never yields until `done`. False if that did not come.
@@ -84,7 +93,7 @@ class Rescue : public testing::Test {
 };
 
 TEST_F(Rescue, ReachesAThreadThatWaitsForAStarvedThreadsLock) {
-  Rescuer rescuer(pulses, 99);
+  const auto rescuer = rescuer_on_the_core(pulses);
   std::mutex lock;
   std::atomic<bool> held = false;
   std::atomic<bool> done = false;
@@ -159,7 +168,7 @@ TEST_F(Rescue, EndsWhenTheControllerYieldsAgain) {
     calm_rounds = platform::own_priority() > kControllers ? 0 : calm_rounds + 1;
     if (calm_rounds == 0) lifted = true;
   });
-  const Rescuer rescuer(pulses, 99);
+  const auto rescuer = rescuer_on_the_core(pulses);
   ASSERT_TRUE(control_until(lifted));
   for (const auto end = Steady::now() + 10s; calm_rounds < 100; std::this_thread::sleep_for(1ms))
     ASSERT_LT(Steady::now(), end);
@@ -168,7 +177,7 @@ TEST_F(Rescue, EndsWhenTheControllerYieldsAgain) {
 // Such are those that save the calibration, keep the log, and answer at everybody's socket.
 TEST_F(Rescue, GivesTurnsToThreadsThatHaveNoPulse) {
   const std::jthread timing = make_rounds(400ms, [](Nanos) {});
-  const Rescuer rescuer(pulses, 99);
+  const auto rescuer = rescuer_on_the_core(pulses);
   std::atomic<bool> lifted = false;
   std::atomic<bool> started = false;  // A thread's start may outlast the few slices that it gets.
   const std::jthread other([&](const std::stop_token& stop) {
@@ -225,7 +234,7 @@ TEST_F(Rescue, ComesWithoutTheAlarmsTimerWhereAControllerCanStarveThat) {
   Pulses rt_pulses{.timing = Pulse{Timers::kInThreads}, .main = Pulse{Timers::kInThreads}};
   rt_pulses.main.beat(1h);
   rt_pulses.timing.alarm().set(Steady::now() + 1h);
-  const Rescuer rescuer(rt_pulses, 99);
+  const auto rescuer = rescuer_on_the_core(rt_pulses);
   std::atomic<bool> lifted = false;
   const std::jthread timing([&](const std::stop_token& stop) {
     platform::prepare_timing_thread(core);
