@@ -11,7 +11,7 @@ from pathlib import Path
 
 from image import FILES, PACKAGE_NAMES, kernel_of
 from rig import PACKAGES, PREFIX, extract_packages, run, unpack, wait_for
-from vm import KERNEL_ARGUMENTS, Shell, post_device, start_standby
+from vm import Shell, command_line, post_device, start_standby
 
 LIBVIRT = ("libvirt-daemon", "libvirt-daemon-driver-qemu", "libvirt-clients", "libvirt-daemon-system",
            "libvirt-daemon-system-systemd", "libvirt0", "qemu-utils", "apparmor")
@@ -200,7 +200,7 @@ class LibvirtHost:
         self.define(
             name, mebibytes,
             boot=f"<kernel>{kernel_of(image)}</kernel><initrd>{image}</initrd>"
-                 f"<cmdline>{KERNEL_ARGUMENTS} {kernel_arguments}</cmdline>",
+                 f"<cmdline>{command_line(kernel_arguments)}</cmdline>",
             extra=f"<maxMemory slots='1' unit='MiB'>{mebibytes + 32}</maxMemory>"
                   f"<cpu><numa><cell cpus='0' memory='{mebibytes}' unit='MiB'/></numa></cpu>"
                   f"<qemu:commandline>{arguments}</qemu:commandline>",

@@ -37,7 +37,10 @@ def test_a_new_vcpu_or_a_written_register_takes_the_bound_away(image, regions, s
     post = make_post(regions / "post")
     judge = Judge(start, post)
     start(daemon_command(regions, tmp_path))
-    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *post_device(post), "-smp", "1,maxcpus=2")
+    # QEMU can remove only a vCPU that has its own thread. The argument keeps the kernel from patching itself
+    # when that vCPU comes and goes.
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *post_device(post), "-smp", "1,maxcpus=2",
+            parallel_vcpus=True, kernel_arguments="no_ipi_broadcast=1")
     start_relay(vm)
     judge.recovers(vm, "after boot", 20)
 

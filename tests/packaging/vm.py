@@ -12,6 +12,7 @@ import time
 
 from image import kernel_of
 from rig import Witness, cotime, wait_for
+from tsc import tsc_khz
 
 # An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays. With random
 # addresses, the emulator would translate each library again for each process.
@@ -21,6 +22,14 @@ KERNEL_ARGUMENTS = ("console=ttyS0 quiet panic=-1 tsc=reliable no_timer_check cr
 # exchanges are completing.
 CAN_SYNC = len(os.sched_getaffinity(0)) >= 4
 WORKING_BOUND_NS = 1_000_000
+PANIC = "Kernel panic"
+
+
+def command_line(arguments, counts_instructions=False):
+    """A kernel that is held up while it measures its TSC can find a fraction of the true rate, so it is told.
+    Nothing holds up a VM whose time is its count of instructions."""
+    rate = "" if counts_instructions else f"tsc_early_khz={tsc_khz()}"
+    return f"{KERNEL_ARGUMENTS} {rate} {arguments}"
 
 
 def provision(regions, carrier):
@@ -40,19 +49,35 @@ class Shell:
         self.line = line
         self.console = console
 
+    def account_of(self, trouble, text):
+        """CI shows only the start of the first line, so that has the console's last words."""
+        said = self.console.read_text(errors="replace")
+        to_the_panic = "".join(re.split(f"({PANIC}.*)", said)[:2])
+        words = re.sub(r"\x1b\[[\d;]*m|\[ *[\d.]+\]", "", to_the_panic).split()
+        return f"the VM {trouble}: {' '.join(words)[-120:]}\nIts shell had said {text}\n{said}"
+
     def output_and_status(self):
         deadline = time.monotonic() + 600
         text = b""
         while not (end := re.search(rb"END (\d+)\n$", text)):
-            ready = select.select([self.line], [], [], max(0, deadline - time.monotonic()))[0]
-            more = self.line.recv(4096) if ready else b""
-            assert more, f"the VM fell silent after {text}\n{self.console.read_text()}"
-            text += more
+            if select.select([self.line], [], [], 1)[0]:
+                more = b""
+                with contextlib.suppress(ConnectionResetError):
+                    more = self.line.recv(4096)
+                assert more, self.account_of("ended", text)
+                text += more
+            else:
+                assert time.monotonic() < deadline, self.account_of("fell silent", text)
+            # libvirt's VM would boot again, and its greeting would pass for the command's success.
+            assert PANIC not in self.console.read_text(errors="replace"), self.account_of("panicked", text)
         return text[:end.start()].decode().strip(), int(end[1])
 
     def send(self, command):
         print(f"# {command}", flush=True)
-        self.line.sendall(f"{command}\n".encode())
+        try:
+            self.line.sendall(f"{command}\n".encode())
+        except ConnectionError:
+            raise AssertionError(self.account_of("ended", b"")) from None
 
     def attempt(self, command):
         began = time.monotonic()
@@ -95,13 +120,18 @@ class Monitor:
 
 
 class Vm(Shell, Monitor):
-    def __init__(self, start, image, folder, *qemu_arguments, memory="512M", kernel_arguments=""):
+    def __init__(self, start, image, folder, *qemu_arguments, memory="512M", kernel_arguments="",
+                 parallel_vcpus=False):
         line, qemus_line = socket.socketpair()
         Shell.__init__(self, line, folder / "console")
+        # With a thread for each vCPU, QEMU 7.2 can keep its translation of code that another vCPU has just
+        # patched. The kernel then runs a breakpoint that is gone, for ever. See journal/silent-vm.md.
+        emulator = "tcg,thread=single" if "-smp" in qemu_arguments and not parallel_vcpus else "tcg"
         Monitor.__init__(self, start, [
-            "qemu-system-x86_64", "-accel", "tcg", "-m", f"{memory},maxmem=8G", "-nodefaults",
+            "qemu-system-x86_64", "-accel", emulator, "-m", f"{memory},maxmem=8G", "-nodefaults",
             "-display", "none", "-no-reboot", "-kernel", kernel_of(image), "-initrd", image,
-            "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}", "-serial", f"file:{self.console}",
+            "-append", command_line(kernel_arguments, "-icount" in qemu_arguments),
+            "-serial", f"file:{self.console}",
             "-chardev", f"socket,id=shell,fd={qemus_line.fileno()}", "-serial", "chardev:shell",
             *qemu_arguments,
         ], pass_fds=[qemus_line.fileno()])
