@@ -36,7 +36,8 @@ def test_rootful_and_rootless_containers_are_members_of_the_nodes_clock(start, t
         wait_for(reads_the_nodes_clock, 120, "reading in the container")
 
     require_root()
-    vm = boot(start, tmp_path, "-smp", "2", *NO_SIGN_OF_A_VM)
+    # In real time the emulated daemon and agent would fill the CPU, so the VM counts instructions.
+    vm = boot(start, tmp_path, "-icount", "shift=0", *NO_SIGN_OF_A_VM)
     assert vm.attempt("systemd-detect-virt")[0] == "none"
     vm.sh("systemctl start cotime-host cotime-guest")
     assert vm.show("cotime-guest", "ConditionResult") == "no"

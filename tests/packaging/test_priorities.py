@@ -33,7 +33,12 @@ def share_denied(host, in_slice):
 
 def test_the_daemon_outweighs_busy_vms_and_serves_them(start, tmp_path):
     """Each stand-in for a VM is a scope as libvirt's are, and holds an agent and an endless loop."""
-    host = Vm(start, Image(tmp_path / "image").pack(), tmp_path, "-smp", 2)
+    # One thread is too slow for this load. So the second vCPU comes only once the kernel has patched itself,
+    # which it does at its boot and for the first cpuset.
+    host = Vm(start, Image(tmp_path / "image").pack(), tmp_path, "-smp", 2, parallel_vcpus=True,
+              kernel_arguments="maxcpus=1 no_ipi_broadcast=1")
+    host.sh("udevadm settle; systemd-run -q -p Type=exec -p Delegate=cpuset sleep 10000")
+    host.sh("echo 1 >/sys/devices/system/cpu/cpu1/online && udevadm settle")
     host.sh("systemctl start cotime-host")
     for vm in range(BUSY_VMS):
         agent = f"cotime-guest --regions /dev/shm/cotime --name vm{vm} --clock /tmp/clock{vm} " \
