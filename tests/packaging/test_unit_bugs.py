@@ -13,6 +13,8 @@ from vm import Vm, provision
 
 REPAIR_S = 15
 COUNTED = ("-icount", "shift=0,sleep=off")
+# The time of such a VM races ahead while it waits, so no flush may wait for this machine's disk.
+DISK = "format=raw,if=virtio,cache=unsafe"
 UNITS = [("cotime-guest", "/var/lib/cotime"), ("cotime-host", "/var/lib/cotime-host")]
 
 
@@ -72,7 +74,7 @@ def waits_for_the_disk(vm, unit):
 def test_both_units_restart_their_programs_while_the_disk_is_frozen(image, regions, start, tmp_path):
     run("mkfs.ext4", "-q", tmp_path / "disk", "32M")
     vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *COUNTED,
-            "-drive", f"file={tmp_path}/disk,format=raw,if=virtio")
+            "-drive", f"file={tmp_path}/disk,{DISK}")
     vm.sh("systemctl stop cotime-guest cotime-host; modprobe -a virtio_blk crc32c_generic ext4; sleep 1")
     vm.sh("mount -t ext4 /dev/vda /var && mkdir /var/lib /var/tmp")
     vm.sh("systemctl start cotime-guest cotime-host && cotime provision lathe && sleep 3")
@@ -101,7 +103,7 @@ def vm_with_disk(image, regions, start, tmp_path):
     """Its /var is on ext4, and both units are stopped."""
     run("mkfs.ext4", "-q", tmp_path / "disk", "32M")
     vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *COUNTED,
-            "-drive", f"file={tmp_path}/disk,format=raw,if=virtio")
+            "-drive", f"file={tmp_path}/disk,{DISK}")
     vm.sh("systemctl stop cotime-guest cotime-host; modprobe -a virtio_blk crc32c_generic ext4; sleep 1")
     vm.sh("mount -t ext4 /dev/vda /var && mkdir /var/lib /var/tmp")
     return vm
