@@ -1,6 +1,7 @@
 """A consent, or a bound in question, while files are lost or the guest's agent changes its release."""
 
 import json
+import os
 import shutil
 import signal
 import struct
@@ -351,6 +352,7 @@ def test_a_consent_from_the_host_outlasts_a_region_that_no_agent_has_read(plant,
     guest = Guest(plant, programs, "new")
     guest.wait_in_an_outage()
     guest.agent.send_signal(signal.SIGSTOP)
+    os.waitpid(guest.agent.pid, os.WUNTRACED)
     guest.consent("new", expect=3)
     if cut:
         guest.lose()

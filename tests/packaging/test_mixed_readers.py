@@ -1,6 +1,7 @@
 """An application keeps its library, while an agent of the other release takes over."""
 
 import ctypes
+import os
 import signal
 
 import pytest
@@ -84,6 +85,7 @@ def test_it_follows_that_agent_through_jumps_and_never_goes_back(first, then, ho
 
     for size in (0, -5 * SECOND, 5 * SECOND):
         agent.send_signal(signal.SIGSTOP)
+        os.waitpid(agent.pid, os.WUNTRACED)
         counter.jump(size)
         tool(host, "mark", "press", "--regions", regions)
         assert all((each.status, each.error_ns) == (HOLDOVER, UNBOUNDED) for each in read_in_turn())

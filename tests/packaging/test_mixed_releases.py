@@ -90,6 +90,7 @@ class MixedPlant:
     def pause(self, guest):
         """A marked one. Every application of that guest must see it, and come back in its epoch."""
         self.programs[guest].send_signal(signal.SIGSTOP)
+        os.waitpid(self.programs[guest].pid, os.WUNTRACED)
         self.cotime("host", "mark", guest)
         own = [application for application in self.applications if application[0] == guest]
         before = dict(self.last)
