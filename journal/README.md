@@ -206,6 +206,7 @@ Most of these are in [reviews/](reviews). Each holds the product of its day agai
 - [The design review](reviews/design-review.md)
 - [Where the manual promises less than the customer asked for](reviews/weaker-promises.md)
 - [Where the manual disagreed with itself](reviews/where-the-manual-disagreed.md)
+- [Can a newcomer read the promises?](reviews/reading-the-promises.md)
 
 ## Figures
 
