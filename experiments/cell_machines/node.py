@@ -60,18 +60,20 @@ class Node:
         if (self.memory / "pids/chronyd").exists():
             self._end("chronyd", signal.SIGTERM)
         (self.memory / "chronyd.pid").unlink(missing_ok=True)
+        Path("/run/chrony").mkdir(exist_ok=True)  # Outside its unit, the daemon asks chronyd only after this.
         ours = (f"pidfile {self.memory}/chronyd.pid\nbindcmdaddress /\nlogdir {self.logs}\nlogbanner 0\n"
                 "log tracking measurements\n")
         (self.state / "chrony.conf").write_text(settings + ours)
         shutil.copy(self.state / "chrony.conf", self.logs)
         wrapper = self.state / "bin/chronyd"  # The doctor runs it too.
-        wrapper.write_text(f'#!/bin/sh\nexec {self.tools}/usr/sbin/chronyd -f {self.state}/chrony.conf "$@"\n')
+        command = f"{self.tools}/usr/sbin/chronyd -f {self.state}/chrony.conf"
+        wrapper.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
         wrapper.chmod(0o755)
         self._launch("chronyd", wrapper, "-d", "-u", "root", *["-x"] * self.rehearsal)
 
     def _server(self, name: str, *role: str) -> None:
         self._launch(name, "cotime-host", "--config", self.state / "cell.toml", "--regions", self.regions,
-                     "--state", self.state / "host", "--identity", self.logs.name + os.uname().nodename, *role)
+                     "--state", self.state / "host", "--identity", os.uname().nodename, *role)
 
     def mark(self, label: str) -> None:
         """What follows in the logs is put down to this."""
@@ -131,7 +133,7 @@ class Node:
         rest(5)
 
     def boot(self, server: str, poll: str, *names: str) -> None:
-        """After the host's death, everything starts at once. A host that has run for an hour has a drift file."""
+        """Everything starts at once, with the drift file that a host has once it has run for an hour."""
         self.mark("boot")
         shutil.rmtree(self.memory)
         (self.memory / "pids").mkdir(parents=True)
@@ -145,7 +147,7 @@ class Node:
         """What an operator would ask."""
         regions = f"--regions {self.regions}"
         commands = ["chronyc -h 127.0.0.1 -n tracking", f"cotime doctor --cell {regions}",
-                    f"cotime events --utc {regions} --state {self.state}/host", f"cotime status {regions}",
+                    f"cotime events --utc --last 0 {regions}", f"cotime status {regions}",
                     "head -1 /proc/stat"]
         with (self.logs / "record.log").open("a") as log:
             for command in commands:

@@ -2,8 +2,8 @@
 
     probe.py PORT PEER...
 
-It asks each peer 20 times a second. For each second it prints the time, the peer, and the offset and round trip
-of the fastest exchange, in ns. The true offset is within half of that round trip of the one printed.
+It asks each peer 20 times a second. For each second it prints the time, the peer, and the offset and round
+trip of the fastest exchange, in ns. The true offset is within half of that round trip of the one printed.
 """
 
 import select

@@ -1,8 +1,11 @@
 """Reads the logs of node.py: a row for each stretch between two marks, and then each loss and wrong answer.
 
-    report.py FOLDER...       one for each host
+    report.py FOLDER...       one for each host, and named as its peers call it
+
+It ends with how far apart each pair of hosts was, in every 10 s.
 """
 
+import itertools
 import json
 import statistics
 import sys
@@ -76,7 +79,8 @@ def report(folder: Path) -> None:
             "offset_us": span([each.offset_us for each in tracked]),
             "delay_us": [round(each) for each in statistics.quantiles(delay, n=10)[::4]] if delay[1:] else [],
             "peers_us": {peer: f"{span([int(row[2]) / 1e3 for row in seen])} in "
-                               f"{span([int(row[3]) / 1e3 for row in seen])}" for peer, seen in peers.items()}}))
+                               f"{span([int(row[3]) / 1e3 for row in seen])}"
+                         for peer, seen in peers.items()}}))
     for name, lines in axes.items():
         for line in lines:
             if line["what"] != "second":
@@ -84,6 +88,23 @@ def report(folder: Path) -> None:
                 print(name, *label, json.dumps(line))
 
 
+def offsets_us(asker: Path, peer: Path) -> dict[int, float]:
+    """The median in every 10 s."""
+    seen = [row for row in rows(asker / "probe.log") if row[1] == peer.name]
+    return {at: statistics.median(int(row[2]) / 1e3 for row in group)
+            for at, group in itertools.groupby(seen, lambda row: int(float(row[0])) // 10 * 10)}
+
+
+def compare(one: Path, other: Path) -> None:
+    """Asking takes longer than answering. That bias cancels between the two hosts' probes."""
+    there, back = offsets_us(one, other), offsets_us(other, one)
+    apart = {at: round((there[at] - back[at]) / 2) for at in there if at in back}
+    print(f"{other.name} ahead of {one.name}, us:", json.dumps(apart))
+
+
 if __name__ == "__main__":
-    for argument in sys.argv[1:]:
-        report(Path(argument))
+    folders = [Path(argument) for argument in sys.argv[1:]]
+    for folder in folders:
+        report(folder)
+    for pair in itertools.combinations(folders, 2):
+        compare(*pair)
