@@ -68,7 +68,7 @@ Each packet that a host sent was delayed by up to 5 ms, at random. With polls of
 cotime counted three breaches, and suspended the limit for 20 s, for 99 s, and for over 100 s until the run ended. With polls of 4 s the limit held, though the skew never came under the page's 1 ppm. A spell of 80 s replaces only a third of those samples, so a longer one may do worse.
 
 **The first breach went unseen for 16 s,** in which the steering was 10 to 17 ppm. No translation was wrong meanwhile: they are never more than 20 ms old, and the bound has other slack. We asked for no far deadline, which is [what such a breach misleads](bugs/slight-breach-misleads-deadlines.md).
-The doctor named the breach, but its fix speaks only of `maxslewrate` and `makestep`, which were already right.
+The doctor named the breach, but its fix spoke only of `maxslewrate` and `makestep`, which were already right. It now advises polls of 4 s too.
 
 The one cycle that the other hosts lost had a trusted tick and an unbounded stamp. Its axis had not run for 17 ms, and the host logged `utc_daemon_stalled` for 20.2 ms. That is [the loss that one machine showed](cell.md#why-cycles-were-lost-on-the-overloaded-machine).
 

@@ -37,8 +37,11 @@ Finding check_cells_steering(const json& clock, const json& chronyd) {
       limit_ppm > 0 && 2 * slew_ppm >= limit_ppm)
     return {kCell, kBroken, fmt::format("chronyd's maxslewrate of {:g} ppm is too high", slew_ppm), gentler};
   if (clock.at("limit") == "suspended") {
-    return {kCell, kBroken, "the host's time daemon has stepped the clock, or steered it beyond the limit",
-            "If it has only just started, wait a minute. " + gentler};
+    return {
+        kCell, kBroken, "the host's time daemon has stepped the clock, or steered it beyond the limit",
+        "If it has only just started, wait a minute. " + gentler +
+            " If that is done already, the network's jitter may be the cause. Then set minpoll and maxpoll "
+            "to 2 on its server line, so that chronyd polls every 4 s."};
   }
   if (clock.at("synchronized") == false)
     return {kCell, kBroken, "no time daemon keeps the host's clock",

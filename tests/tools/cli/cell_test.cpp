@@ -55,6 +55,13 @@ TEST(Cell, EachThingThatIsMissingIsNamedAlone) {
   for (const auto& [change, words] : cases) EXPECT_THAT(lacks_after(change), ElementsAre(HasSubstr(words)));
 }
 
+TEST(Cell, ABreachIsMetWithSlowerPollsToo) {
+  json survey = sound_cell();
+  survey["host_clock"]["limit"] = "suspended";
+  EXPECT_THAT(check_cell(survey),
+              testing::Contains(testing::Field(&Finding::fix, HasSubstr("minpoll and maxpoll to 2"))));
+}
+
 TEST(Cell, AHostWhoseSettingsCannotBeSeenDoesNotPass) {
   EXPECT_THAT(lacks_after({{"host_clock", nullptr}}), ElementsAre(HasSubstr("serves a guest")));
   EXPECT_THAT(lacks_after({{"host_clock", {{"age_ns", 5'000'000'000}}}}),
