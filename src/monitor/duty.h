@@ -8,7 +8,7 @@
 
 namespace cotime::monitor {
 
-// Empty if no daemon has run there, or this user may not look.
+// Empty if no daemon has run there, its notes are lost, or this user may not look.
 [[nodiscard]] std::optional<records::DutyReport> read_duty(const std::filesystem::path& folder);
 
 [[nodiscard]] records::DutyReport report_of(const records::Duty& duty);

@@ -21,6 +21,7 @@ bool is_packaged(pid_t daemon) {
 }
 
 StandbyState state_by(const StandbyFacts& facts) {
+  if (facts.daemon_runs && !facts.has_notes) return StandbyState::kUnknown;
   if (!facts.pid) {
     const bool is_expected = facts.daemon_is_packaged || facts.duty.standby_silent != kUnbounded;
     return is_expected ? StandbyState::kAbsent : StandbyState::kUnused;
@@ -32,7 +33,8 @@ StandbyState state_by(const StandbyFacts& facts) {
 }  // namespace
 
 std::string_view name(StandbyState state) {
-  constexpr std::array<std::string_view, 5> kNames{"ready", "unused", "absent", "silent", "incomplete"};
+  constexpr std::array<std::string_view, 6> kNames{"ready",  "unused",     "absent",
+                                                   "silent", "incomplete", "unknown"};
   return name_in(kNames, state);
 }
 
@@ -45,8 +47,10 @@ Standby standby_by(const StandbyFacts& facts) {
 
 Standby probe_standby(const std::filesystem::path& regions, std::optional<pid_t> daemon,
                       std::size_t served_guests) {
+  const std::optional<records::DutyReport> duty = read_duty(regions);
   return standby_by({.pid = regions::standby_of(regions),
-                     .duty = read_duty(regions).value_or(records::DutyReport{}),
+                     .duty = duty.value_or(records::DutyReport{}),
+                     .has_notes = duty.has_value(),
                      .daemon_runs = daemon.has_value(),
                      .daemon_is_packaged = daemon && is_packaged(*daemon),
                      .served_guests = served_guests});

@@ -20,6 +20,7 @@ enum class StandbyState : std::uint8_t {
   kAbsent,      // None runs, or it waits for a daemon to brief it.
   kSilent,      // It is stopped, hung or starved.
   kIncomplete,  // It lacks some of the guests that are served.
+  kUnknown,     // A daemon runs, but its notes cannot be read, and a standby shows only there.
 };
 
 [[nodiscard]] std::string_view name(StandbyState state);
@@ -34,6 +35,7 @@ struct Standby {
 struct StandbyFacts {
   std::optional<pid_t> pid;
   records::DutyReport duty;
+  bool has_notes = true;
   bool daemon_runs = true;
   bool daemon_is_packaged = false;
   std::size_t served_guests = 0;

@@ -30,6 +30,12 @@ TEST(StandbyState, OneThatNeverRanIsMissedOnlyBesideAPackagedDaemon) {
   EXPECT_EQ(standby_by({.daemon_is_packaged = true}).state, StandbyState::kAbsent);
 }
 
+TEST(StandbyState, IsUnknownBesideADaemonWithNoNotes) {
+  EXPECT_EQ(standby_by({.has_notes = false}).state, StandbyState::kUnknown);
+  EXPECT_EQ(standby_by({.has_notes = false, .daemon_is_packaged = true}).state, StandbyState::kUnknown);
+  EXPECT_EQ(standby_by({.has_notes = false, .daemon_runs = false}).state, StandbyState::kUnused);
+}
+
 TEST(StandbyState, IsInChargeOfADeadDaemonAtOnceAndOfALateOneOnlyAfterAWhile) {
   StandbyFacts facts = healthy_pair();
   facts.duty.daemon_silent = 100ms;

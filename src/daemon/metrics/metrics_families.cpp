@@ -114,7 +114,7 @@ void add_daemon(Families& out, const Options& options, const DaemonReport& daemo
 }
 
 void add_standby(Families& out, const monitor::Standby& standby) {
-  out.add("cotime_host_standby_state", "0 ready, 1 unused, 2 absent, 3 silent, 4 incomplete.",
+  out.add("cotime_host_standby_state", "0 ready, 1 unused, 2 absent, 3 silent, 4 incomplete, 5 unknown.",
           static_cast<int>(standby.state));
   out.add("cotime_host_standby_serving", "1 while the standby serves because the daemon's responders do not.",
           standby.in_charge);

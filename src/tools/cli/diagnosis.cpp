@@ -111,6 +111,12 @@ Finding check_standby(const json& host) {
     return {"standby", kWarning, "not running, or waiting for a daemon to brief it",
             "Run `systemctl start cotime-standby`, and read its log. It needs a running daemon to begin."};
   }
+  if (state == "unknown") {
+    return {"standby", kWarning,
+            "its state is unknown, since daemon.notes is missing, cut short or unreadable",
+            "Ask as root or as the daemon's user. If you did, run `systemctl restart cotime-host`, which "
+            "makes that file again."};
+  }
   if (state == "incomplete") {
     return {"standby", kWarning, fmt::format("it has only {} of the guests", standby.at("guests").dump()),
             "Read its log, raise its limit of open files, and run `systemctl restart cotime-standby`."};

@@ -259,7 +259,7 @@ TEST(Diagnosis, WarnsOfAStandbyThatIsNotReadyUnlessNoneIsUsed) {
   json host = host_on_its_standby();
   host["daemon"].update({{"pid", 1}, {"serving", true}});
   host["served_by"] = "daemon";
-  for (const std::string state : {"ready", "unused", "absent", "silent", "incomplete"}) {
+  for (const std::string state : {"ready", "unused", "absent", "silent", "incomplete", "unknown"}) {
     host["standby"]["state"] = state;
     const std::vector<Finding> findings = diagnose(host);
     EXPECT_EQ(std::ranges::find(findings, "standby", &Finding::link)->grade,

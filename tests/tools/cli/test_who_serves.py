@@ -52,6 +52,24 @@ def test_a_standby_that_is_stopped_or_dead_is_a_warning_everywhere_and_fails_no_
             await_top(source, "daemon", state, None if state == "ready" else f"standby is {state}")
 
 
+@pytest.mark.parametrize("loss", ["deleted", "cut short"])
+def test_the_standby_is_unknown_beside_a_daemon_whose_notes_are_lost_until_it_restarts(pair, loss):
+    notes = pair.regions / "daemon.notes"
+    if loss == "deleted":
+        notes.unlink()
+    else:
+        notes.write_bytes(b"")
+    await_host(pair, "daemon", "unknown")
+    [link] = (link for link in pair.on_host("doctor")["links"] if link["link"] == "standby")
+    assert link["health"] == "warning" and "systemctl restart cotime-host" in link["fix"]
+    for source in ("--regions", pair.regions), (pair.address, "--timeout", "10"):
+        await_top(source, "daemon", "unknown", "standby is unknown")
+
+    pair.kill(pair.daemon)
+    pair.start_daemon()
+    await_host(pair, "daemon", "ready")
+
+
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_standby_is_named_while_it_serves_and_a_new_guest_is_said_to_wait(pair, how):
     pair.daemon.send_signal(how)
