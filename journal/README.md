@@ -171,6 +171,7 @@ A decision that no longer describes the product opens with a notice that links t
 - [Counting lost cycles](lost-cycles-benchmark.md)
 - [Measuring chrony and ptp4l beside cotime](peers.md)
 - [Tests that get one try](ci.md)
+- [An emulated VM that never answered](silent-vm.md)
 - [A test run that fits on two cores](build-time.md) (*superseded in part*)
 - [Folders that show the parts](layout.md)
 - [The field's words in the source](names.md)
