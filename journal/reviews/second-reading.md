@@ -359,4 +359,6 @@ For the first two files we planted 24 faults in `tick_gauge.cpp` and `vouching.c
 | The three tests of `StatedFrequency` | As strict as their names. Leaving out any one condition, either side of the rounding or the guest's scale fails one. No test has a rounding as large as the ratio, or a guest whose counter is a file |
 | The planted defect `one_writer` | As strict as its name. Its words occur once in the source, and it makes a responder give up at the first busy writer, as one writer would. It is caught as "lost TAI" in the history in which only that thread is stopped. The same program with no defect passes |
 
+Both tests of the gauge have since been made stricter. The first is now `StatesTheKernelsRatioWithinASecondFromOneGigahertzAndNeverAnotherRatio`, and demands the ratio at 1,000 ms from 1 GHz and at 1,250 ms below that. The second has the step of 1,490 ns.
+
 The fifth fault that passed drops the allowance of 1 ns for the clock's rounding from the lower limit. The scripted samples are 30 ns wide, which hides it.

@@ -34,13 +34,15 @@ struct ScriptedRawClock {
   std::mt19937_64 random{khz};
 };
 
-TEST(TickGauge, StatesTheKernelsRatioWithinASecondAndNothingBefore) {
+// The daemon takes a sample every 250 ms. A TSC of under 1 GHz may need one more.
+TEST(TickGauge, StatesTheKernelsRatioWithinASecondFromOneGigahertzAndNeverAnotherRatio) {
   for (std::uint64_t khz = 800'000; khz < 6'000'000; khz += 1'237) {
     ScriptedRawClock clock(khz);
     TickGauge gauge(clock.sample(0));
-    for (const std::uint64_t ms : {8ULL, 258ULL, 1'258ULL, 400 * 86'400'000ULL}) {
+    const std::uint64_t due_ms = khz >= 1'000'000 ? 1'000 : 1'250;
+    for (const std::uint64_t ms : {8ULL, 250ULL, 500ULL, 750ULL, 1'000ULL, 1'250ULL, 400 * 86'400'000ULL}) {
       const records::TickLength tick = gauge.note(clock.sample(ms), true);
-      ASSERT_TRUE(tick.ns() == clock.tick_ns() || (ms < 1000 && tick.multiplier == 0)) << khz;
+      ASSERT_TRUE(tick.ns() == clock.tick_ns() || (ms < due_ms && tick.multiplier == 0)) << khz;
     }
   }
 }
@@ -49,7 +51,9 @@ TEST(TickGauge, BeginsAgainAfterATroubleOrARatioThatTheKernelCannotHave) {
   for (const bool steady : {false, true}) {
     ScriptedRawClock clock(2'500'000);
     TickGauge gauge(clock.sample(0));
-    const Nanos step{steady ? 700 : 0};  // Half-way to the next ratio.
+    // A step of 1,490 ns in 10 s passes for the next ratio, so only the trouble tells of it. Half of that
+    // fits no ratio.
+    const Nanos step{steady ? 700 : 1'490};
     EXPECT_EQ(gauge.note(clock.sample(10'000, step), steady).multiplier, 0);
     EXPECT_EQ(gauge.note(clock.sample(11'000, step), true).ns(), clock.tick_ns());
   }
