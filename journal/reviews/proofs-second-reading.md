@@ -294,9 +294,9 @@ Each now has one. Only the first verdict rests on a run, and the others on the f
 
 ### Not accepted
 
-**run-misses-some-steered-loops.** It is proved for a loop with one corrected period, and for one that corrects by large jumps: a steady program makes the same calls for ever.
+**run-misses-some-steered-loops.** *Since tried, and [not kept](../bugs/run-misses-some-steered-loops.md).* It is proved for a loop with one corrected period, and for one that corrects by large jumps: a steady program makes the same calls for ever.
 It is not proved for a timerfd with no interval. The event loop that defeated the first attempt does not make a servo's calls. Its expiry lies a fixed time after its last reading but one, and the library already keeps that reading for Python's sleeps.
-[A patch of 24 lines](../../experiments/run_steering/single-shot.patch) judges such a timer unless it counts from either reading. With it the marked test's promise holds, and the other 72 tests on scripted time pass, both event loops among them.
+A patch of 24 lines, now [the rule `readings`](../../experiments/run_steering/single-shot.patch), judges such a timer unless it counts from either reading. With it the marked test's promise holds, and the other 72 tests on scripted time pass, both event loops among them.
 Left to do: run the live tests with it, and try event loops that read the clock three times or whose time-outs waver. It would take those for steered. The row with one corrected period also has no test.
 
 **own-oscillator-is-wrong-for-longer.** It is proved for a round that comes late, beyond 488 guests, and where the cores really run out. The limit of 39 guests for each of the daemon's cores is still a choice.

@@ -188,6 +188,21 @@ TEST(SteeredLoop, OneOnASingleShotTimerKeepsItsPhaseAsASteadyLoopStartsBesideIt)
   });
 }
 
+// It makes the calls of a steady loop whose period does not fit.
+TEST(SteeredLoop, OneWithAConstantCorrectionKeepsItsPhaseAsASteadyLoopStartsBesideIt) {
+  play({}, [] {
+    start_thread([] {
+      for (Nanos deadline = now(); !main_has_ended();) sleep_to(deadline += 1ms + 30ns);
+    });
+    idle(1s);
+    Nanos deadline = time_with_phase(1ms, 300us);
+    run_loop(deadline, 1ms, 100);
+    known_bug("run-misses-some-steered-loops", gained() == 0ms);
+    EXPECT_LE(gained(), 300us);
+    EXPECT_EQ(ledger()->unfit_period, 1'000'030);
+  });
+}
+
 // Each jump makes the calls of a steady loop that begins again.
 TEST(SteeredLoop, OneThatCorrectsOnlyByLargeJumpsKeepsTheirPhase) {
   play({}, [] {
@@ -233,6 +248,27 @@ TEST(SteadyLoop, FindsItselfPunctualBesideAnEventLoopThatCountsItsTimeOutFromEac
       }
     });
     idle(1s);
+    Nanos deadline = time_with_phase(1ms, 300us);
+    run_loop(deadline, 1ms, 10);
+    EXPECT_LT(now() - deadline, 1us);
+    EXPECT_EQ(ledger()->steered_period, 0);
+  });
+}
+
+// Its expiries drift by the time between two readings, as if it followed a clock that is 35 ppm slow.
+TEST(SteadyLoop, FindsItselfPunctualBesideAnEventLoopThatTakesItsLatenessOffItsTimeOut) {
+  play({}, [] {
+    start_thread([] {
+      const int timer = new_timer();
+      std::mt19937 dice(1);
+      for (Nanos due = now(); !main_has_ended(); expiries(timer)) {
+        work(Nanos{dice() % 2000});
+        const Nanos late = now() - due;
+        work(Nanos{20 + dice() % 30});
+        set_timer(timer, due = now() + 1ms - late, 0ms);
+      }
+    });
+    idle(2s);
     Nanos deadline = time_with_phase(1ms, 300us);
     run_loop(deadline, 1ms, 10);
     EXPECT_LT(now() - deadline, 1us);
