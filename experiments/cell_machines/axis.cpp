@@ -38,8 +38,10 @@ void print(const char* what, std::initializer_list<std::pair<const char*, std::i
 }
 
 void report(const char* promise, const Bracketed& seen) {
-  print(promise, {{"time_ns", seen.reading.time_ns}, {"bound_ns", seen.reading.error_ns},
-                  {"before_ns", seen.before}, {"after_ns", seen.after}});
+  print(promise, {{"time_ns", seen.reading.time_ns},
+                  {"bound_ns", seen.reading.error_ns},
+                  {"before_ns", seen.before},
+                  {"after_ns", seen.after}});
 }
 
 struct Tally {
@@ -51,7 +53,9 @@ struct Tally {
 class Axis {
  public:
   Axis(cotime_clock* clock, cotime_cycle* cycle, bool on_tai)
-      : clock_(clock), cycle_(cycle), system_(on_tai ? CLOCK_TAI : CLOCK_REALTIME),
+      : clock_(clock),
+        cycle_(cycle),
+        system_(on_tai ? CLOCK_TAI : CLOCK_REALTIME),
         translate_(on_tai ? cotime_to_tai_many : cotime_to_utc_many) {}
 
   void run_cycle() {
@@ -112,8 +116,11 @@ class Axis {
     stretch_ += !whole;
     if (std::exchange(was_whole_, whole) == whole) return;
     if (whole) return print("back", {{"lost", std::exchange(stretch_, 0)}});
-    print("lost", {{"gap_ns", gap_ns}, {"tick_trusted", fired}, {"bound_ns", readings_.back().error_ns},
-                   {"translated_bound_ns", translated_.back().error_ns}, {"limit", standing().limit},
+    print("lost", {{"gap_ns", gap_ns},
+                   {"tick_trusted", fired},
+                   {"bound_ns", readings_.back().error_ns},
+                   {"translated_bound_ns", translated_.back().error_ns},
+                   {"limit", standing().limit},
                    {"age_ns", standing().age_ns}});
   }
 
@@ -127,13 +134,23 @@ class Axis {
     const Tally t = std::exchange(tally_, {});
     const cotime_standing host = standing();
     const std::int64_t before = reference_ns(), system = read_ns(system_), after = reference_ns();
-    print("second",
-          {{"cycles", t.cycles}, {"lost", t.lost}, {"untrusted", t.untrusted}, {"late", t.late},
-           {"missed", t.missed}, {"translations", t.translations}, {"longest_gap_ns", t.longest_gap_ns},
-           {"widest_bound_ns", t.widest_bound_ns}, {"worst_error_ns", t.worst_error_ns},
-           {"raw_ns", (before + after) / 2}, {"system_ns", system}, {"bracket_ns", after - before},
-           {"source", host.source.state}, {"limit", host.limit}, {"steps", host.steps},
-           {"breaches", host.breaches}, {"utc_dropouts", host.utc_dropouts}});
+    print("second", {{"cycles", t.cycles},
+                     {"lost", t.lost},
+                     {"untrusted", t.untrusted},
+                     {"late", t.late},
+                     {"missed", t.missed},
+                     {"translations", t.translations},
+                     {"longest_gap_ns", t.longest_gap_ns},
+                     {"widest_bound_ns", t.widest_bound_ns},
+                     {"worst_error_ns", t.worst_error_ns},
+                     {"raw_ns", (before + after) / 2},
+                     {"system_ns", system},
+                     {"bracket_ns", after - before},
+                     {"source", host.source.state},
+                     {"limit", host.limit},
+                     {"steps", host.steps},
+                     {"breaches", host.breaches},
+                     {"utc_dropouts", host.utc_dropouts}});
   }
 
   cotime_clock* clock_;

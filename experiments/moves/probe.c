@@ -3,9 +3,9 @@
 //   probe plain|axis|watched PRIORITY
 //
 // `plain` calls no cotime, and prints each wake-up that is over 4 ms late. `axis` fires on TAI, and prints
-// each such stop, with the CPU time that it and cotime.slice had meanwhile. `watched` adds a thread at priority
-// 90, which sees the clock recover even while the axis does not run, but takes some of the vCPU itself.
-// Times are in milliseconds of the VM's own running. It prints when it gets SIGTERM.
+// each such stop, with the CPU time that it and cotime.slice had meanwhile. `watched` adds a thread at
+// priority 90, which sees the clock recover even while the axis does not run, but takes some of the vCPU
+// itself. Times are in milliseconds of the VM's own running. It prints when it gets SIGTERM.
 #include <cotime.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -64,7 +64,8 @@ static struct usage usage_of(int schedstat, int agent) {
   if (pread(schedstat, text, sizeof text - 1, 0) < 0) abort();
   char* rest;
   const double own = strtoll(text, &rest, 10) / 1e6;
-  return (struct usage){own, strtoll(rest, NULL, 10) / 1e6, strtoll(slice + strlen("usage_usec"), NULL, 10) / 1e3};
+  return (struct usage){own, strtoll(rest, NULL, 10) / 1e6,
+                        strtoll(slice + strlen("usage_usec"), NULL, 10) / 1e3};
 }
 
 static void end(int number) { ending = number; }
@@ -94,16 +95,19 @@ int main(int argc, char** argv) {
     const int stopped = now - last > 5;
     if (stopped || ++fired % 20 == 0) {
       const struct usage after = usage_of(schedstat, agent);
-      const struct usage used = {after.own - before.own, after.queued - before.queued, after.agent - before.agent};
+      const struct usage used = {after.own - before.own, after.queued - before.queued,
+                                 after.agent - before.agent};
       if (stopped) stops[count++] = (struct stop){last, now, synced_at, tai_at, used};
       before = after;
     }
     last = now;
   }
   for (const struct stop* s = stops; s < stops + count; ++s) {
-    printf("{\"ago\":%.0f,\"stop\":%.0f,\"synced\":%.0f,\"tai\":%.0f,\"own\":%.0f,\"queued\":%.0f,\"agent\":%.0f}\n",
-           last - s->from, s->to - s->from, s->synced > s->from ? s->synced - s->from : -1,
-           s->tai > s->from ? s->tai - s->from : -1, s->used.own, s->used.queued, s->used.agent);
+    printf(
+        "{\"ago\":%.0f,\"stop\":%.0f,\"synced\":%.0f,\"tai\":%.0f,\"own\":%.0f,\"queued\":%.0f,\"agent\":%."
+        "0f}\n",
+        last - s->from, s->to - s->from, s->synced > s->from ? s->synced - s->from : -1,
+        s->tai > s->from ? s->tai - s->from : -1, s->used.own, s->used.queued, s->used.agent);
   }
   return 0;
 }
