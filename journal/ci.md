@@ -223,3 +223,28 @@ The three other cuts above would save about three minutes, but each puts a timed
 
 In the second, `live_churn` also failed, because the simulator struck a fault 1.7 s late. Every promise held, and no guest dropped out. We then ran its scenario twice with each release, while the hypervisor took 14 to 22% of the machine.
 Faults came at most 0.45 s late with today's programs, and 2.5 and 10.6 s late with those of 0.7.0. So stolen time is the likely cause. The test is unchanged, and can fail again on such a machine.
+
+## Before 0.8.0: three more chance failures
+
+A run on another machine failed 3 of 538 tests, which had all passed on ours. We had only the end of its log. None was the product's fault.
+
+| test | cause | change |
+|---|---|---|
+| A crowd boots late (an expected failure) | Both of the file's tests took 6 s together, so we infer that 384 guests were on time. The next machine that we used took 3.3 s for them | The crowd grows by half, from 256 to 864, until one is late |
+| The daemon outweighs busy VMs | Most likely [the emulator hung in the boot](silent-vm.md) | See there |
+| The rescuer gives turns to threads with no pulse, under TSan | Most likely the controller's core stood still. The rescuer, on the other core, saw two turns fail, took that for a crowd, and rested for 1 s. The controller runs for 0.6 s | The rescuer shares the controller's core, so a stall stops both. The limit is unchanged |
+
+**The rescuer's test.** It failed 3 times in 1,800 beside other tests. We first blamed the lock with which TSan guards an atomic, but a version that wrote only once still failed 2 in 3,600. Beside idle-class compilers it failed none of 875.
+Then a task of priority 99 froze that core for 220 ms at a time. That test and its neighbour failed 42 runs of 91, and none of 111 after the change. A longer limit would have passed too, but would hide a rescuer that is a second late.
+
+**Looking for the next ones.** That task is a cheap stand-in for a hypervisor that takes a core away, though threads can move off its core, and the kernel counts no stolen time. So we ran the suite beside it.
+
+| tests, without emulated VMs | a core is frozen for 120 ms | runs | failures |
+|---|---|---|---|
+| 351 of all kinds, the short ones most often | never | 559 | none |
+| 28 programs of unit tests | each of two, about once a second | 83 | none |
+| 91 of real programs, in the mixed stage | one of four, every 0.6 s | 205 | none |
+| 47 of the measuring stage | one of eight, every 1.1 s | 111 | one: the doctor rightly took the freezing task for a controller |
+
+**Three stages again.** With builds and linters beside the first tests, every core and the disk were busy for a quarter of an hour. One of the races of the last section needed a busy disk, and the emulator mismeasures its TSC when it is held up.
+Now only the models run beside them. We chose that over the aim of 20 minutes, since one red run costs more than the minutes that it saves.

@@ -71,5 +71,6 @@ An operator can give the daemon every core that has no controller, which is its 
 So the 9 ms can hold only where a round is served every 9 ms. That is so for at most 488 guests, whose places fill a period, and for fewer where the cores run out first.
 
 **A second reader** [found one thing left to try](../reviews/proofs-second-reading.md#the-rows-that-had-no-verdict-as-of-aa4235be): a setting for the count of cores.
+We did not build it. The default would stay as wrong as it is, and a count that was set too high would bring back the collapse that the rests prevent. The same gain needs no setting where the daemon is left its default cores.
 
 **Tests.** `AgentMachine.AnOwnOscillatorIsCheckedEvery9MsInACrowdThatSeldomAsks` and the one after it, `Overload.AnOwnOscillatorKeepsItsRateOnAHostThatRunsItLate`, and two of `Crowd`. `AgentMachine.AnOwnOscillatorIsCheckedEvery9MsInAnyCrowd` is expected to fail.
