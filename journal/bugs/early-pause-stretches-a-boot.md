@@ -1,6 +1,6 @@
 # A pause in a guest's first second makes SYNCED time bad
 
-**Found by** the tester of the clients. **Open,** with no test and no attempt yet.
+**Found by** the tester of the clients. **Open** only if no daemon runs and the marker has no date. The rest is fixed.
 
 **How it shows.** A guest has a marked, frozen pause within a second of its boot. Its own audit calls the SYNCED time before that, up to 0.8 s, `not_yet_synced`.
 
@@ -11,7 +11,19 @@ A guest that is a process was frozen for 1 s and marked, 0.1 to 0.7 s after it w
 
 The logs bear out the cause. One line for the first SYNCED was logged 1.4 s after its round, and gave its age as 0.4 s. The main thread ran before the timing thread had made a report after the marker, so it had nothing to date the pause by.
 
-**Tried.** [A patch](../../experiments/witnesses/age-by-the-host.patch) takes the age from the host's published time. In three runs of three, the SYNCED time was then unknown, where it had been bad.
-It is not in the product. It cannot help while no daemon runs, and in one of those runs it made an earlier line 0.9 s too old. The live tests of the audit have not been run with it.
+**Tried first.** A patch took the age from the host's published time. In three runs of three, the SYNCED time was then unknown, where it had been bad.
+It could not help while no daemon ran, and in one of those runs an earlier line was 0.9 s too old. By reading, that is the age which is allowed for a line from before the clock was set, with or without the patch.
 
-**Test.** `LogInACrowd.ALinesAgeIncludesAPauseThatFollowedItsRound` is expected to fail. Its promise holds with the patch.
+**Fix.** When the counter cannot date a line, its age is at least the time from its round to the host's published time, or to the marker's date, which needs no daemon. Both must be on the round's timescale, and the round must have had a bound.
+That is about the age which the line gets anyway if the timing thread runs first. A greater age makes no time good, since only the record does that. No stored format changes.
+
+We froze a guest that is a process for 1 s and marked it, 0.15 to 0.6 s after it was first SYNCED. The daemon had been killed in half of the runs.
+
+| the SYNCED time before the pause | bad | unknown |
+|---|---|---|
+| before the fix | 4 | 4 |
+| with it | 0 | 8 |
+
+**What is left.** With no daemon and a marker that has no date, nothing shows the pause before the next exchange. The line would have to wait for that exchange, and an agent that died meanwhile would lose it. That was not built.
+
+**Tests.** The `LogAfterAPause` tests are in tests/agent/event_log_test.cpp. The two for the fix fail without it. `ALinesAgeIncludesAnUndatedPauseWithNoDaemon` is expected to fail.

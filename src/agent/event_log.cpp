@@ -74,8 +74,27 @@ class EventLog final : public Service {
   [[nodiscard]] Nanos age_of(const records::GuestReport& round) const {
     const records::GuestReport newest = context_.report();
     const records::Dated now = reference_now();
-    return std::max(newest.epoch == round.epoch ? newest.time - round.time : kIdlePeriod, Nanos{}) +
-           std::max(newest.period, now.timescale == 0 ? Nanos{} : now.time - newest.time);
+    const Nanos age =
+        std::max(newest.epoch == round.epoch ? newest.time - round.time : kIdlePeriod, Nanos{}) +
+        std::max(newest.period, now.timescale == 0 ? Nanos{} : now.time - newest.time);
+    return now.timescale == 0 ? std::max(age, age_by_the_host(round)) : age;
+  }
+
+  // After a pause the counter says nothing, and the agent may have had no exchange yet. But the host's
+  // published time has moved on, and with no daemon the marker's date has. Gives 0 if neither can tell.
+  [[nodiscard]] Nanos age_by_the_host(const records::GuestReport& round) const {
+    if (round.error == kUnbounded) return {};
+    const auto region = context_.region();
+    const records::HostStatus& host = region->as<transport::GuestRegion>().host_status;
+    // The time is read first, so that it cannot be of a later timescale.
+    const HostTime published = host_time(host.host_time_ns.load());
+    Nanos age{};
+    for (const records::Dated& date :
+         {records::Dated{host.timescale.load(), published}, host.marked.load()}) {
+      if (date.timescale == round.epoch && date.time > round.time)
+        age = std::max(age, date.time - round.time + rounds::kTick);
+    }
+    return age;
   }
 
   // The record follows the log.

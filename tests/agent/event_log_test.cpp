@@ -90,24 +90,60 @@ TEST_F(LogInACrowd, ALineSaysHowLongItsRoundHasWaited) {
   EXPECT_GE(events::read_events(options_.state).back().at("age_ns"), 5'000'000'000);
 }
 
-// The guest was paused for 30 s between a round and its line, and the agent has had no round since.
-TEST_F(LogInACrowd, ALinesAgeIncludesAPauseThatFollowedItsRound) {
-  using namespace std::chrono_literals;
-  records::GuestReport& report = round_.report;
-  report.dropouts = 1;
-  report.epoch = 1;
-  report.error = 400ns;
-  report.period = 8ms;
-  report.time = report.paired_host = HostTime{100s};
-  records::HostStatus& host = region_->as<transport::GuestRegion>().host_status;
-  host.timescale = report.epoch;
-  host.host_time_ns = ns(HostTime{130s});
-  ++host.marker;
+// The guest was paused for 30 s between a round and its line, and the agent has had no exchange since.
+class LogAfterAPause : public LogInACrowd {
+ protected:
+  static constexpr std::uint64_t kTimescale = 1;
+  static constexpr Nanos kPause = std::chrono::seconds{30};
+  static constexpr HostTime kPaused{std::chrono::seconds{100}};
+
+  LogAfterAPause() {
+    records::GuestReport& report = round_.report;
+    report.dropouts = 1;
+    report.epoch = kTimescale;
+    report.error = Nanos{400};
+    report.period = rounds::kTick;
+    report.time = report.paired_host = kPaused;
+    host().timescale = kTimescale;
+    ++host().marker;
+  }
+
+  records::HostStatus& host() { return region_->as<transport::GuestRegion>().host_status; }
+
+  Nanos age_of_the_line() {
+    tick_until_written(3);
+    return Nanos{events::read_events(options_.state).back().at("age_ns").get<std::int64_t>()};
+  }
+};
+
+TEST_F(LogAfterAPause, ALinesAgeIncludesThePause) {
+  host().host_time_ns = ns(kPaused + kPause);
   show(clock::Status::kHoldover);
-  tick_until_written(3);
-  const Nanos age{events::read_events(options_.state).back().at("age_ns").get<std::int64_t>()};
-  known_bug("early-pause-stretches-a-boot", age >= 30s);
-  EXPECT_GE(age, report.period);
+  EXPECT_EQ(age_of_the_line(), kPause + rounds::kTick);
+}
+
+TEST_F(LogAfterAPause, TheMarkersDateGivesTheAgeWhileNoDaemonRuns) {
+  host().marked.store({kTimescale, kPaused + kPause});
+  show(clock::Status::kHoldover);
+  EXPECT_EQ(age_of_the_line(), kPause + rounds::kTick);
+}
+
+TEST_F(LogAfterAPause, TimesOfAnotherTimescaleSayNothingOfTheAge) {
+  host().timescale = kTimescale + 1;
+  host().host_time_ns = ns(kPaused + kPause);
+  host().marked.store({kTimescale + 1, kPaused + kPause});
+  show(clock::Status::kHoldover);
+  EXPECT_EQ(age_of_the_line(), rounds::kTick);
+}
+
+// Only the next exchange shows the pause, and that comes after the line was dated.
+TEST_F(LogAfterAPause, ALinesAgeIncludesAnUndatedPauseWithNoDaemon) {
+  show(clock::Status::kHoldover);
+  round_.report.marker = host().marker;
+  round_.report.time = round_.report.paired_host = kPaused + kPause;
+  const Nanos age = age_of_the_line();
+  known_bug("early-pause-stretches-a-boot", age >= kPause);
+  EXPECT_GE(age, rounds::kTick);
 }
 
 // The counter has stood still for 30 s, and the report is from before that.
