@@ -20,7 +20,7 @@ from lost_cycles import lost_cycles
 from outage import outage
 from harness import Rig
 from packaged_slice import packaged_slice
-from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, POLLING, RING, SHARED, Setup
+from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, ON_TAI, POLLING, RING, SHARED, STANDBY, Setup
 from soak import soak
 from standby import idle_standby
 from time_spent import time_spent
@@ -28,7 +28,7 @@ from unchanged import unchanged
 
 Case = Callable[[Rig], Outcome]
 ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice", "goal", "goal-own", "plant", "dense",
-                   "round", "cycles", "time", "cell", "standby", "resume")
+                   "round", "cycles", "time", "cell", "standby", "resume", "absence")
 # These have the machine to themselves, whatever --jobs says.
 ALONE = ("full-host", "thousand", "cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet",
          "plant", "dense", "round", "cycles", "time", "cell", "standby", "resume",
@@ -61,6 +61,10 @@ def simulated() -> dict[str, Case]:
     cases["uneven/busy-cores"] = host_cases.busy_cores
     cases["full-host/ferrowind"] = partial(host_cases.under_load, "scenarios/full-host.toml", AS_WRITTEN)
     cases |= {f"unchanged/{program}": partial(unchanged, program) for program in ("cyclictest", "linuxcnc")}
+    for name, setup in (("own", AS_WRITTEN), ("steered", SHARED | AUTO | ON_TAI)):
+        cases |= {f"absence/{name}/{way}": partial(host_cases.under_load, f"{host_cases.OWN}/absence.toml",
+                                                   setup | change)
+                  for way, change in (("standby", STANDBY), ("alone", AS_WRITTEN))}
     return cases | {"skew": host_cases.skew, "stalled-vcpus": host_cases.stalled_vcpus}
 
 

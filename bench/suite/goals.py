@@ -105,8 +105,10 @@ def resume(goal: Goal, rig: Rig) -> Outcome:
         time.sleep(rig.seconds or SETTLING_S)
         paused, resumed = host.pause()
         took = watch.wait_until_synced(resumed, PATIENCE_S, paused)
+        margin_s = min(report["holdover_margin_ns"] for report in host.reports()) / 1e9
         time.sleep(LASTING_S)
         figures = [Figure("last guest SYNCED after a pause", took, "s", goal.recovery_s, column="pause"),
+                   Figure("the least margin then", margin_s, "s", column="margin"),
                    *watch.availability(booted, now(), [booted, paused])]
         outcome = Outcome(figures) + watch.outcome(250) + host.deaths()
     return outcome

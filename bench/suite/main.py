@@ -1,8 +1,8 @@
 """Measures each goal beside its floor or peer, prints a table, and writes OUT/bench.json.
 
 Name rows, such as `ferrowind`, or single cases, such as `ferrowind/own-128/ring`. With none it runs all but
-`goal`, `goal-own`, `round`, `cycles`, `time`, `cell`, `plant`, `dense`, `long-outage`, `fleet`, `soak`,
-`thousand` and `slice`. It uses the cores that it inherits.
+`goal`, `goal-own`, `round`, `cycles`, `time`, `cell`, `standby`, `resume`, `absence`, `plant`, `dense`,
+`long-outage`, `fleet`, `soak`, `thousand` and `slice`. It uses the cores that it inherits.
 The exit code is 1 if a promise broke and 3 if a case could not run; a missed target is a figure, not a
 failure.
 """

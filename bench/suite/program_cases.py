@@ -35,12 +35,18 @@ def reads(rig: Rig) -> Outcome:
 
 
 def read_ratios(rig: Rig) -> Outcome:
-    """Of any release, with 1, 4 and 16 threads on a handle."""
-    runs = json_from(SOURCE / "bench/with-clock", rig.prefix, *rig.tool("bench_reads"))["runs"]
-    return Outcome([Figure(f"{name} over clock_gettime, from {run['threads']}",
-                           run[f"{key}_over_clock_gettime"], "", target, column=f"{key}-{run['threads']}")
-                    for name, key, target in (("a read", "now", 1.25), ("a read with UTC", "utc", 1.7))
-                    for run in runs])
+    """Of any release, with 1, 4 and 16 threads. They share a handle, or have an observer each."""
+    report = json_from(SOURCE / "bench/with-clock", rig.prefix, *rig.tool("bench_reads"))
+    kinds = (("a read", "now", 1.25), ("a read with UTC", "utc", 1.7),
+             ("an observer's read", "observer", 1.25))
+    figures = [Figure(f"{name} over clock_gettime, from {run['threads']}",
+                      run[f"{key}_over_clock_gettime"], "", target, column=f"{key}-{run['threads']}")
+               for name, key, target in kinds for run in report["runs"] if f"{key}_over_clock_gettime" in run]
+    paced = report["paced"][-1]
+    figures.append(Figure(f"a read by {paced['members']} members, {paced['hertz']:,} a second each",
+                          paced["cotime_now_mean_ns"], "ns", 110,
+                          f"timing it takes {spoken(paced['nothing_mean_ns'])}", column="paced"))
+    return Outcome(figures, raw={"reads": report})
 
 
 def calls(state: str, rig: Rig) -> Outcome:
