@@ -213,7 +213,9 @@ Most of these are in [reviews/](reviews). Each holds the product of its day agai
 
 [Performance](../docs/performance.md) has today's figures. These are the rounds of measurements behind them, with the newest first.
 
+- [The figures of 0.8.0](figures-of-0.8.0.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The manual's figures, before 0.8.0 was released](reviews/earlier-figures.md)
 - [The cheap round, measured beside 0.7.0](reviews/cheap-round-figures.md)
 - [What the fixes after 0.6.0 cost](reviews/cost-of-the-fixes-after-0.6.0.md)
 - [The goals, measured beside 0.5.0](reviews/goal-figures.md)

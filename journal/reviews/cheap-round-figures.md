@@ -2,7 +2,7 @@
 
 The aim was that a round costs microseconds, and holds up no controller. What was kept is [spot checks](../spot-checks.md), [rounds in the cycles' slack](../slack.md) and [a lighter idle agent](../idle-agent.md). [A new way of meeting](../meeting.md) was taken out again.
 
-1d378dc1 ran in turn with 0.7.0 (9da0c2ea), three times each, on a VM with 32 vCPUs of an AMD EPYC. A figure is the median, with the range in brackets, and misses are in **bold**. [The manual](../../docs/performance.md) has the method and the other figures.
+1d378dc1 ran in turn with 0.7.0 (9da0c2ea), three times each, on a VM with 32 vCPUs of an AMD EPYC. A figure is the median, with the range in brackets, and misses are in **bold**. [The manual](earlier-figures.md) has the method and the other figures.
 
 **Every target is missed.** CPU fell by 13 to 42%, and a sleeping loop's hold-ups over 20 µs fell from 136 to 3.
 

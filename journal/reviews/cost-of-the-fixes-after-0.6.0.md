@@ -5,7 +5,7 @@
     scripts/bench --brief --seconds 6 goal/512/crashes goal-own/512/boot goal-own/24/on-8 goal-own/128/on-2 \
       goal-own/loops/staggered goal/reads
 
-[Performance](../../docs/performance.md#method) describes the loads. No guest dropped out in any run, and the worst true error was 161 ns. A cell has all three runs.
+[Performance](earlier-figures.md#method) describes the loads. No guest dropped out in any run, and the worst true error was 161 ns. A cell has all three runs.
 
 | | | 0.6.0 | with the fixes |
 |---|---|---|---|
@@ -63,6 +63,6 @@ Fixes that came after 43ad7caf are not in those figures.
 
 ## At the release
 
-[Performance](../../docs/performance.md) has the same comparison for f86e0b61, and for 256 and 1,024 guests at b4152ea6. The fixes since 43ad7caf added no cost that three runs can tell.
+[Performance](earlier-figures.md) has the same comparison for f86e0b61, and for 256 and 1,024 guests at b4152ea6. The fixes since 43ad7caf added no cost that three runs can tell.
 The denser hosts show one that the earlier series did not try: 1,024 own oscillators on 8 cores boot in 3.04, 4.38 and 2.64 s, where 0.6.0 took 1.92, 2.13 and 2.12. We take it for their full rate of rounds, which nearly doubles the CPU there, but did not measure that alone.
 Beside staggered loops, a controller is held up for over 50 µs nearly twice as often.

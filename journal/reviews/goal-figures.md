@@ -1,7 +1,7 @@
 # The goals, measured beside 0.5.0
 
 Each series ran on a fresh, quiet VM with 32 vCPUs of an AMD EPYC. A commit and release 0.5.0 (ba1bd4e) took turns, three times each, under the former's suite with `--brief --seconds 6`.
-No case that finished had a wrong reading. [The manual](../../docs/performance.md) has the latest medians and the targets. [The columns](#the-columns) are explained below.
+No case that finished had a wrong reading. [The manual](earlier-figures.md) has the latest medians and the targets. [The columns](#the-columns) are explained below.
 
 ## Release 0.6.0, at 3ea7571
 
