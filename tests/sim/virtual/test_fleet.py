@@ -267,6 +267,17 @@ def promises_of_crowded_hosts(folder):
     return promises
 
 
+@known_bug("synced-ends-before-its-promise")
+def test_synced_lasts_as_promised_on_a_crushed_host_with_own_oscillators(tmp_path):
+    text = CROWDED.replace('oscillator = "shared", sync_hz = "auto"', 'oscillator = "own"')
+    sim(written(tmp_path, text), "--virtual", "--seed", 601755, "--out", tmp_path)
+    report = json.loads((tmp_path / "report.json").read_text())
+    broken = {name for name, judged in report["promises"].items() if not judged["held"]}
+    assert broken <= {"recovery_3s", "synced_until_kept"} and not report["failures"]
+    with the_bug():
+        assert "synced_until_kept" not in broken
+
+
 @known_bug("stalled-crowd-enters-late")
 def test_guests_that_seldom_meet_the_daemon_are_synced_within_3_s(tmp_path):
     recovery = promises_of_crowded_hosts(tmp_path)["recovery_3s"]
