@@ -35,7 +35,7 @@ The daemon serves the region throughout, as it would one that a guest scribbles 
 - The header and the signal's pattern are never cleared. The daemon would note that as damage, which ends the guest's clock page.
 - A daemon that has just read the loaded timescale can pair it with its own time, and store that date after the wipe. So the watcher waits for the daemon's next announcement, and clears that date again. This costs up to one tick, 250 ms, of downtime.
 
-Between the load and the wipe, the new host can show the report that the guest wrote on the old one, and [keeps it if the load fails](bugs/failed-load-is-logged-as-a-dropout.md). A consent that `cotime new-epoch` left for this launch is lost with the load, and must be given again.
+Between the load and the wipe, the new host can show the report that the guest wrote on the old one, but its event log [passes over it](bugs/failed-load-is-logged-as-a-dropout.md). A consent that `cotime new-epoch` left for this launch is lost with the load, and must be given again.
 
 The hook lets a pmem VM start on a blank device when it has no region. An NVDIMM cannot: a revert, which the hook cannot tell from a start, would fill the blank with a region that vouches. So that start is refused.
 

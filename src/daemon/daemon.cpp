@@ -20,6 +20,7 @@
 #include "daemon/admission/region_folder.h"
 #include "daemon/calibration_replica.h"
 #include "daemon/event_log.h"
+#include "daemon/loaded_reports.h"
 #include "daemon/metrics/metrics.h"
 #include "daemon/reference/reference_monitor.h"
 #include "daemon/reference/sleep_hook.h"
@@ -53,7 +54,7 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
 }
 
 // Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
-void announce(const PortTable& port_table, records::HostInfo info, HostTime now,
+void announce(const PortTable& port_table, records::HostInfo info, HostTime now, LoadedReports* loaded,
               std::uint64_t admitted_after = 0) {
   regions::restore_header<transport::RingRegion>(port_table.ring->as<transport::RingRegion>().header);
   info.least_period = rounds::least_period(crowd_of(port_table, now));
@@ -69,6 +70,7 @@ void announce(const PortTable& port_table, records::HostInfo info, HostTime now,
         before && before->steering_limit_ppm < info.steering_limit_ppm &&
         info.reference == ReferenceState::kFine)
       member.region().host_status.raise_warning();
+    if (loaded != nullptr) loaded->look(member.guest_id, member.region());
     member.region().host.write(info);
   }
 }
@@ -133,7 +135,9 @@ void run_daemon(const Options& options) {
 
   // Time is served first: after a crash, the guests' bounds are growing.
   info.demand = demand_of(folder.port_table(), reference.now());
-  announce(folder.port_table(), info, reference.now());
+  // The last daemon may have had another identity, so what it announced is no sign of a load.
+  announce(folder.port_table(), info, reference.now(), nullptr);
+  LoadedReports loaded(info);
   const auto answers = std::make_shared<SourceAnswers>();
   Responders responders(options, startup_boost.granted(), reference, folder.port_table(), faults, answers);
   startup_boost.end();
@@ -151,7 +155,11 @@ void run_daemon(const Options& options) {
       .utc_dropouts = [&] { return responders.system_clock().utc_dropouts(); },
       .found = found,
       .may_have_more = [&] { return orphans.may_have_more(); },
-      .reference = [&] { return time_if_fine(reference, responders); }};
+      .reference = [&] { return time_if_fine(reference, responders); },
+      .has_loaded_report =
+          [&](const GuestView& guest) {
+            return loaded.look(guest.id, guest.region->as<transport::GuestRegion>());
+          }};
   const auto services = start_services(context);
   platform::MemoryLock memory_lock;
   memory_lock.renew();  // It may be slow, so it comes before systemd's watchdog begins.
@@ -175,7 +183,7 @@ void run_daemon(const Options& options) {
     // A tick visits every region, which a guest that comes or goes need not wait for, nor cause.
     if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !reference_monitor.stirred()) {
       reference_monitor.tell_newcomers(responders.port_table()->admitted_after(admissions));
-      announce(*responders.port_table(), info, reference.now(), admissions);
+      announce(*responders.port_table(), info, reference.now(), &loaded, admissions);
       continue;
     }
     static_cast<void>(isolated.leave());  // A rewritten cpuset resets every thread's cores.
@@ -193,7 +201,7 @@ void run_daemon(const Options& options) {
     info.shortfalls = shortfall_bits();
     info.demand = demand_of(*responders.port_table(), reference.now());
     ++info.serial;
-    announce(*responders.port_table(), info, reference.now());
+    announce(*responders.port_table(), info, reference.now(), &loaded);
     ++reference.news().polls;
     if (alive) platform::send_sign_of_life();
     due = read_clock(CLOCK_MONOTONIC) + period();

@@ -58,6 +58,8 @@ struct ServiceContext {
   // Reads the reference. The result has no date while the reference is in trouble. Unlike a reading through a
   // region, no guest can forge it.
   std::function<records::Dated()> reference = [] { return records::Dated{}; };
+  // Whether the report in its region was written on another host: see loaded_reports.h.
+  std::function<bool(const GuestView&)> has_loaded_report = [](const GuestView&) { return false; };
 };
 
 // A service runs from its construction to its destruction.

@@ -69,6 +69,8 @@ class Watch {
   // Empty unless the guest was SYNCED at the last snapshot.
   [[nodiscard]] const std::optional<LastSynced>& last_synced() const { return last_synced_; }
 
+  [[nodiscard]] bool has_had_a_report() const { return has_had_a_report_; }
+
   // A restore may have reopened a line. So the next snapshot tells all that it shows, as a new daemon's does.
   void log_has_changed();
 
