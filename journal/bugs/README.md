@@ -13,7 +13,7 @@ Each bug has a file that says how it showed, its cause, what was tried, and its 
 
 | part | open | limits | fixed or closed |
 |---|---|---|---|
-| [Proof, steering and entering SYNCED](#proof-steering-and-entering-synced) | 4 | 7 | 34 |
+| [Proof, steering and entering SYNCED](#proof-steering-and-entering-synced) | 3 | 7 | 35 |
 | [Order across jumps and markers](#order-across-jumps-and-markers) | 1 | 5 | 46 |
 | [Lost files, and handles that follow](#lost-files-and-handles-that-follow) | 4 | 7 | 23 |
 | [Epochs and consent](#epochs-and-consent) | 0 | 0 | 35 |
@@ -29,7 +29,7 @@ Each bug has a file that says how it showed, its cause, what was tried, and its 
 | [Permissions and other users](#permissions-and-other-users) | 0 | 1 | 18 |
 | [Packages, units and upgrades](#packages-units-and-upgrades) | 0 | 0 | 31 |
 | [The simulator and the tests](#the-simulator-and-the-tests) | 0 | 0 | 27 |
-| all 694 | 32 | 48 | 614 |
+| all 694 | 31 | 48 | 615 |
 
 Within a part, the bugs that remain come first, and the rest are in the order of their files' names. A bug that crosses parts is listed once.
 
@@ -40,7 +40,6 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [On a slow path, a daemon that is often away keeps SYNCED from lasting](slow-path-and-absent-daemon-enter-late.md) | **open** |
 | [Guests that seldom meet the daemon need over 3 s](stalled-crowd-enters-late.md) | **open** |
 | [On a crushed host, SYNCED can end before its promised time](synced-ends-before-its-promise.md) | **open** |
-| [A young frequency can carry a clock past its first step](young-frequency-outruns-the-first-step.md) | **open** |
 | [A clock inside a wide proof can drift through the truth](clock-drifts-through-a-wide-proof.md) | **proved limit** |
 | [A large step of the rate takes readings further than a round trip from their bound](large-step-of-rate-outruns-a-round-trip.md) | **proved limit**, which the promises now state |
 | [A long outage that begins just after a recovery's first round makes SYNCED late](long-outage-in-a-recovery-enters-late.md) | **proved limit** |
@@ -82,6 +81,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A restart with a wider envelope kept the old bound](wider-envelope-ignored.md) | fixed |
 | [A bound that was withdrawn before any exchange is never checked](withdrawn-bound-is-never-checked.md) | fixed |
 | [A young clock overshot while most of its exchanges stalled](young-clock-overshoots-in-stalls.md) | fixed |
+| [A young frequency can carry a clock past its first step](young-frequency-outruns-the-first-step.md) | fixed |
 
 ## Order across jumps and markers
 

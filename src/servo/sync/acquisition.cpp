@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "servo/sync/lock_detector.h"
+
 namespace cotime::sync {
 namespace {
 
@@ -18,6 +20,11 @@ constexpr int kSettlingRounds = 12;
 // Meanwhile the clock goes only this far in from its edge. The rest of the 250 ns of overshoot that are
 // allowed is for the drift until the next round.
 constexpr double kFirstStepNs = 200;
+
+// Its frequency goes only this far in, which is 1 ppm, so that a preemption cannot use up more than that
+// rest. Half of it would cover longer stalls, but delays SYNCED in a crowd. See
+// journal/bugs/young-frequency-outruns-the-first-step.md.
+constexpr double kFirstFrequencyStep = (250 - kFirstStepNs) / real(kPreemption);
 
 // The error that is allowed to a clock which enters SYNCED on its first two rounds.
 constexpr double kCloseNs = 250;
@@ -56,10 +63,18 @@ void Acquisition::count_round(bool early) {
 }
 
 double Acquisition::short_of(double estimate, const Interval& proved) const {
+  return near_its_edge(estimate, proved, kFirstStepNs);
+}
+
+double Acquisition::frequency_short_of(double estimate, const Interval& proved) const {
+  return near_its_edge(estimate, proved, kFirstFrequencyStep);
+}
+
+double Acquisition::near_its_edge(double estimate, const Interval& proved, double step) const {
   const Side side = done_ ? came_from_ : side_;
   if (rounds_ == kSettlingRounds || side == Side::kInside) return estimate;
-  return side == Side::kBehind ? std::min(estimate, proved.low + kFirstStepNs)
-                               : std::max(estimate, proved.high - kFirstStepNs);
+  return side == Side::kBehind ? std::min(estimate, proved.low + step)
+                               : std::max(estimate, proved.high - step);
 }
 
 // A stated rate gives a long margin even to one wide round, or to a clock whose quick slew has yet to end.

@@ -60,6 +60,8 @@ class Acquisition {
 
   // How far towards the estimate a clock may go that has come in along an edge.
   [[nodiscard]] double short_of(double estimate, const Interval& proved) const;
+  // The same for its frequency, until it is SYNCED.
+  [[nodiscard]] double frequency_short_of(double estimate, const Interval& proved) const;
 
   // Whether a clock whose rate is stated may enter SYNCED before the rest is done.
   [[nodiscard]] bool is_close(double clock, const Interval& proved) const;
@@ -74,6 +76,7 @@ class Acquisition {
  private:
   enum class Side : std::uint8_t { kInside, kBehind, kAhead };
 
+  [[nodiscard]] double near_its_edge(double estimate, const Interval& proved, double step) const;
   [[nodiscard]] std::optional<StateEstimate> course(const Proved& proved, const StateEstimate& estimate,
                                                     const Round& round) const;
 

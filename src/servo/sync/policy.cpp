@@ -193,11 +193,13 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   // A clock that has restarted at a marker has no bound of either kind.
   const bool unsteered = current.free_running ||
                          (current.bound.initial == kUnbounded && current.unchecked.initial == kUnbounded);
-  const StateEstimate target =
-      acquisition_
-          .aim(round.proved, round.estimate,
-               {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered, fresh, stated})
-          .value_or(StateEstimate{now, aim, round.estimate.frequency});
+  const std::optional<StateEstimate> course = acquisition_.aim(
+      round.proved, round.estimate,
+      {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered, fresh, stated});
+  const double frequency =
+      stated ? round.estimate.frequency
+             : acquisition_.frequency_short_of(round.estimate.frequency, round.proved.frequency);
+  const StateEstimate target = course.value_or(StateEstimate{now, aim, frequency});
   // One with no bound may be standing or slewing back, and the truth may pass it before this model is shown.
   if (current.bound.initial == kUnbounded) acquisition_.forget_lead();
   // A new model starts on a whole nanosecond. Round after round, that would drag a clock that is coasting.

@@ -211,16 +211,11 @@ def test_a_late_model_does_not_pull_a_young_clock_back_through_the_truth(tmp_pat
     assert_no_host_has_a_breach(young_and_stalled(0.3, 100), tmp_path, seed=6900)
 
 
-@known_bug("young-frequency-outruns-the-first-step")
 def test_a_clock_that_has_just_left_its_edge_does_not_overshoot_in_a_stall(tmp_path):
     scenario = written(tmp_path, young_and_stalled(0.3, 100))
-    sim(scenario, "--virtual", "--seed", 11500, "--hosts", 200, "--out", tmp_path)
-    report = json.loads((tmp_path / "report.json").read_text())
-    assert {breach["promise"] for breach in report["breaches"]} <= {"no_overshoot"} and not report["failures"]
-    assert sum(not host["held"] for host in report["each_host"]) <= 1
-    assert report["worst"]["overshoot_ns"]["value"] <= 400  # As docs/known-issues.md says.
-    with the_bug():
-        assert report["promises"]["no_overshoot"]["held"]
+    report = run_virtual(scenario, tmp_path, "--seed", 11500, "--hosts", 200)
+    assert report["breaches"] == [] and not report["failures"]
+    assert report["worst"]["overshoot_ns"]["value"] <= 250
 
 
 @known_bug("clock-drifts-through-a-wide-proof")
