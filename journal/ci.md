@@ -247,4 +247,4 @@ Then a task of priority 99 froze that core for 220 ms at a time. That test and i
 | 47 of the measuring stage | one of eight, every 1.1 s | 111 | one: the doctor rightly took the freezing task for a controller |
 
 **Three stages again.** With builds and linters beside the first tests, every core and the disk were busy for a quarter of an hour. One of the races of the last section needed a busy disk, and the emulator mismeasures its TSC when it is held up.
-Now only the models run beside them. We chose that over the aim of 20 minutes, since one red run costs more than the minutes that it saves.
+Now the linters run first, and only the models run beside the builds. Tests could have waited for the linters' lock instead, but CTest would count that wait against their time limits. We chose that over the aim of 20 minutes, since one red run costs more than the minutes that it saves.

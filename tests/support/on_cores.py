@@ -4,8 +4,7 @@
 
 CTest decides when a test starts, but it only counts cores: its PROCESSOR_AFFINITY does nothing in Debian's
 build. The tests that are running are listed in the folder $COTIME_TEST_RUN, which run-tests makes. Without
-one, the command runs anywhere. After the stage `computing`, a test first waits for whoever has locked
-$COTIME_OTHER_WORK.
+one, the command runs anywhere.
 """
 
 import contextlib
@@ -79,9 +78,6 @@ def main(name, stage, kind, count, *command):
         return subprocess.call(command)
     if evidence := os.environ.get("COTIME_EVIDENCE"):
         os.environ["COTIME_EVIDENCE"] = f"{evidence}/{name}"
-    if (other_work := os.environ.pop("COTIME_OTHER_WORK", None)) and stage != "computing":
-        with open(other_work) as lock:
-            fcntl.flock(lock, fcntl.LOCK_SH)
 
     with contextlib.ExitStack() as stack:
         holds = []

@@ -1,6 +1,5 @@
 """A run gives each test its cores, deals out every case once, and keeps only what a failure needs."""
 
-import fcntl
 import os
 import subprocess
 import sys
@@ -34,21 +33,6 @@ def test_a_test_starts_whenever_ctest_counts_enough_free_cores():
     assert [len(test["runs_on"]) for test in running] == [3, 11]
     assert place("shared", 3, range(12), running) is None
     assert place("own", 2, range(12), running[1:]) is None
-
-
-@pytest.mark.parametrize("later_stage", ["mixed", "measuring"])
-def test_only_tests_that_compute_run_beside_other_work(tmp_path, later_stage):
-    def start(stage):
-        return subprocess.Popen([sys.executable, SUPPORT / "on_cores.py", "it", stage, "shared", "1", "true"],
-                                env=os.environ | {"COTIME_TEST_RUN": str(tmp_path),
-                                                  "COTIME_OTHER_WORK": lock.name})
-
-    with (tmp_path / "lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        waiting = start(later_stage)
-        assert start("computing").wait(60) == start("computing").wait(60) == 0
-        assert waiting.poll() is None
-    assert waiting.wait(60) == 0
 
 
 def run_tests(folder, text, parts=1):
