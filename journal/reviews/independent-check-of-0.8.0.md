@@ -1,6 +1,6 @@
 # The independent check of release 0.8.0
 
-A model that wrote none of the product listed the promises from the customer's brief and the manual. It then checked applications' records against them, on commit d97e9f89, after the last change to the code.
+A model that wrote none of the product listed the promises from the customer's brief and the manual. It then checked applications' records against them, on commit d97e9f89. A few small changes to the code came later.
 
 **No promise about time or calibration was broken, outside the [known issues](../../docs/known-issues.md).** That rests on 371 million readings under 2,808 faults, and on 749 acknowledged saves.
 Two reports can mislead in ways that the manual does not state: a [dropout that stays planned](#a-dropout-that-stays-planned), and a [standby that is called incomplete](#a-standby-that-is-called-incomplete).
