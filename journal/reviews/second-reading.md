@@ -362,3 +362,48 @@ For the first two files we planted 24 faults in `tick_gauge.cpp` and `vouching.c
 Both tests of the gauge have since been made stricter. The first is now `StatesTheKernelsRatioWithinASecondFromOneGigahertzAndNeverAnotherRatio`, and demands the ratio at 1,000 ms from 1 GHz and at 1,250 ms below that. The second has the step of 1,490 ns.
 
 The fifth fault that passed drops the allowance of 1 ns for the clock's rounding from the lower limit. The scripted samples are 30 ns wide, which hides it.
+
+## The changes before the release of 0.8.0
+
+These are a model's second reading of `tests`, `scenarios`, `cmake` and `.ci`, from aa4235be to 5f74e41b. It wrote none of the changes, and ran only the test of links. Its figures come from their authors' logs.
+It checked the renames by listing every word that they changed, and found no number or comparison among those.
+
+No limit or seed was loosened. The tests that are marked *narrower* meet less than they did.
+
+| change | verdict |
+|---|---|
+| The late crowd grows from 256 to 864 guests, where it was 384 | As strict: each crowd must still be SYNCED within 90 s, and one must miss the 3 s. As before, nothing says how small the late crowd may be, so a slower boot goes unseen |
+| In four cases the rescuer shares the controller's core | **Narrower, and accepted.** The limit is the same, and only the rescuer's priority lets it run there. But no case of that file now needs a lift from another core, which an agent that is not pinned may rely on. The second's rest after a stall of one core is the product's behaviour, which the test now avoids |
+| No real program is tested while the builds and linters run | **Narrower, and accepted.** No assertion changed, and every test is still in one stage. That load was never a stated part of a test, but it had exposed races by chance. The tests that compile something themselves still run beside others |
+| Tests waited for the linters' lock | **Objected to, and cured.** CTest counted that wait against a fuzzer's 120 s and a unit test's 900 s. The linters now run first, and the lock has gone with its test |
+| Emulated vCPUs take turns on one thread | **Narrower, and accepted.** Four tests are affected. Three check units and CPUs that come and go, and none looks for a race between vCPUs. In `utc_two_hosts` the rounds no longer run at the same time as ptp4l. Its guests learn of a change up to 1.06 s late, where they took 0.59 s and may take 5. Their bounds are no wider |
+| The two tests that keep a thread for each vCPU get `no_ipi_broadcast=1`, and one brings its second vCPU online late | As strict. The load and the checks come afterwards, and are the same |
+| The containers' VM has one vCPU, and counts instructions | **Narrower, and accepted.** It checks who is a member, and each assertion stands. A container's second and a unit's 10 s no longer pass in real time |
+| Each kernel is told its TSC's rate | Accepted. A rate that is 3 to 100 times wrong breaks a stated assumption. The rate is measured against the raw clock, so these guests drift from the daemon's default reference by only a few ppm. Large drifts are left to the simulator |
+| The disks of test_unit_bugs.py have `cache=unsafe` | As strict. No test there cuts the power or reads the image afterwards. The disk is frozen or fails inside the guest, which that option does not touch |
+| A panic or the end of QEMU fails a test at once | Stricter. Under libvirt a reboot could pass for success |
+| Three tests wait until a stopped agent has stopped | As strict. It only makes their set-up certain |
+| demo.toml has a standby, UTC, a third crash and a power cut | Stricter. The standby is dead throughout the two earlier crashes, so they are as hard as before. The run ends 2.7 s after the power returns, so that boot cannot break the 3 s, and does not test them |
+| The tick gauge's two tests | Stricter, and both now test what their names say. They use scripted time and fixed seeds |
+| The known issues are read from their own page | Stricter. A bug may be listed only once, and the README may name no other. The links of `src` are checked too |
+| The new tests of steered loops, of a line's age and of a SYNCED that ends early | Their results rest on scripted or virtual time. The marked ones also assert what must still hold |
+| The mark is off for a young clock's overshoot | Stricter. The seeds are the same, and it allows 250 ns and no breach, where it allowed 400 ns on one host |
+| The tests of a loaded region | The first asserts what it did, with no mark, and a narrower case has the mark. `test_a_load_over_a_guest_that_was_synced_here_is_logged_as_its_end` is **looser than its name,** since any line but `region_deleted` passes |
+
+It also read the product's side of the last fixes, looking for a false all-clear or a broken promise.
+
+| fix | verdict |
+|---|---|
+| A line is dated by the host after a pause | None found. The age can only grow, and only by a time on the round's own timescale. That can turn bad time into unknown, but only the record makes time good. The marked test now has a narrower case, and its earlier case is a plain test |
+| The standby is `unknown` when the daemon's notes are lost | None found. The doctor warns where it could say ok, and the alert takes every state but `ready`. With no daemon running, lost notes still read as `unused`, which the known issues say |
+| A report that was loaded from another host is not logged | None found. It is taken for blank, which makes no time good, and only until a guest has reported in that region. It has not met a real QEMU |
+| A young clock's frequency stays near its edge | None found. Only the target of the steering moves, and the proof is as it was. It costs [five dropouts in 164,000 hosts](../bugs/young-frequency-outruns-the-first-step.md) |
+
+### What might still fail by chance
+
+| test | why |
+|---|---|
+| The late crowd | It passes unexpectedly on a core that boots 864 guests in 3 s, which is over twice as fast as ours. A crowd that overloads the core has only the 90 s, and the reader saw no log of one over 384 |
+| The packaged demo, on two cores with a fresh seed | Its slowest boot took 0.64 to 1.03 s of the 3 s in six runs. Beside three busy loops it took 1.59 to 2.95 s |
+| `events_random_faults`, on a fresh seed | **It did fail twice,** on seed 66445827 and a busy machine, once with the fix for a loaded report and once without. The audit called 98.3% and 98.9% of the clean readings good, where 99% must be. It called no other reading good. Four other runs passed. The cause has not been traced |
+| The two tests with a thread for each vCPU | They avoid the emulator's hang only while the kernel patches nothing, which no test checks |
