@@ -230,7 +230,7 @@ A run on another machine failed 3 of 538 tests, which had all passed on ours. We
 
 | test | cause | change |
 |---|---|---|
-| A crowd boots late (an expected failure) | Both of the file's tests took 6 s together, so we infer that 384 guests were on time. The next machine that we used took 3.3 s for them | The crowd grows by half, from 256 to 864, until one is late |
+| A crowd boots late (an expected failure) | Both of the file's tests took 6 s together, so we infer that 384 guests were on time. The next machine that we used took 3.3 s for them | The crowd grows by 64, from 256, until one is late. Steps of a half were too large: 576 guests took 26 to 42 s where 384 took 3.3 |
 | The daemon outweighs busy VMs | Most likely [the emulator hung in the boot](silent-vm.md) | See there |
 | The rescuer gives turns to threads with no pulse, under TSan | Most likely the controller's core stood still. The rescuer, on the other core, saw two turns fail, took that for a crowd, and rested for 1 s. The controller runs for 0.6 s | The rescuer shares the controller's core, so a stall stops both. The limit is unchanged |
 

@@ -64,8 +64,9 @@ def test_every_guest_of_a_dense_boot_is_synced_in_the_end(plant):
 @known_bug("crowd-boots-late")
 def test_a_crowd_of_idle_guests_is_synced_within_3_s_of_its_boot(plant):
     """How many guests are too many depends on the core's speed, so the crowd grows until one is late.
-    That crowd may overload the core, on which a few guests are then in HOLDOVER at almost any moment."""
-    for count in (256, 384, 576, 864):
+    It grows in small steps, since half as many again can take ten times as long. A late crowd may overload
+    the core, on which a few guests are then in HOLDOVER at almost any moment."""
+    for count in range(256, 900, 64):
         host = Plant(plant.folder / str(count), plant.regions / str(count))
         host.folder.mkdir()
         host.processes = plant.processes  # The fixture ends them after a failure.
