@@ -1,6 +1,6 @@
 # The independent check of release 0.8.0
 
-A model that wrote none of the product listed the promises from the customer's brief and the manual. It then checked applications' records against them, on commit d97e9f89. A few small changes to the code came later.
+A model that wrote none of the product listed the promises from the customer's brief and the manual. It then checked applications' records against them, on commit d97e9f89. Five small changes to the code came later, and had only [a short repeat](#a-short-repeat).
 
 **No promise about time or calibration was broken, outside the [known issues](../../docs/known-issues.md).** That rests on 371 million readings under 2,808 faults, and on 749 acknowledged saves.
 Two reports can mislead in ways that the manual does not state: a [dropout that stays planned](#a-dropout-that-stays-planned), and a [standby that is called incomplete](#a-standby-that-is-called-incomplete).
@@ -99,6 +99,20 @@ For 5 s, `cotime status` did not call a running standby ready. Each call took ab
 
 In a trial, the command was slowed by stopping it again and again. It said `ready` in 10 of 10 calls on a calm host, and `incomplete` in 6 of 6 while guests were leaving. At its usual speed it said `ready` in all 59 calls while guests left and came.
 The command counts the served guests first, and reads the standby's count later. The next call on a calm host is right.
+
+## A short repeat
+
+The soak ran again for 40 s on commit 5f74e41b, which has a change to the servo. No reading went back or was outside its bound, and no acknowledged save was lost.
+
+| standby | seed | faults | readings | saves | slowest recovery | alarms |
+|---|---|---|---|---|---|---|
+| yes | 552840 | 216 | 26,451,610 | 22 | 0.18 s | 1 `trust_ended_early` |
+| no | 552841 | 265 | 30,216,830 | 28 | 0.16 s | 2 `trust_ended_early`, and 5 `overshoot` of one event |
+
+The three `trust_ended_early` are like the one above. Each came soon after an agent's restart, with a bound of 317 to 397 ns.
+
+In the `overshoot`, a guest recovered from a marker and was SYNCED for 0.21 s, with a bound of at most 105 ns. It was then paused for 2.1 s, and came back in HOLDOVER, up to 293 ns off on the other side, with a bound of 1.9 µs.
+The correction had ended before the pause, so this is drift in an outage. The checker takes a correction to be over only after 0.3 s of SYNCED. That makes it the checker's alarm, by our reading of the promise, which does not say when a correction ends.
 
 ## The scripts of earlier bugs
 
