@@ -365,14 +365,14 @@ The fifth fault that passed drops the allowance of 1 ns for the clock's rounding
 
 ## The changes before the release of 0.8.0
 
-These are a model's second reading of `tests`, `scenarios`, `cmake` and `.ci`, from aa4235be to 5f74e41b. It wrote none of the changes, and ran only the test of links. Its figures come from their authors' logs.
+These are a model's second reading of `tests`, `scenarios`, `cmake` and `.ci`, from aa4235be to 6dc23335. It wrote none of the changes, and ran only the test of links. Its figures come from their authors' logs.
 It checked the renames by listing every word that they changed, and found no number or comparison among those.
 
 No limit or seed was loosened. The tests that are marked *narrower* meet less than they did.
 
 | change | verdict |
 |---|---|
-| The late crowd grows from 256 to 864 guests, where it was 384 | As strict: each crowd must still be SYNCED within 90 s, and one must miss the 3 s. As before, nothing says how small the late crowd may be, so a slower boot goes unseen |
+| The late crowd grows from 256 to 896 guests in steps of 64, where it was 384 | As strict: each crowd must still be SYNCED within 90 s, and one must miss the 3 s. As before, nothing says how small the late crowd may be, so a slower boot goes unseen |
 | In four cases the rescuer shares the controller's core | **Narrower, and accepted.** The limit is the same, and only the rescuer's priority lets it run there. But no case of that file now needs a lift from another core, which an agent that is not pinned may rely on. The second's rest after a stall of one core is the product's behaviour, which the test now avoids |
 | No real program is tested while the builds and linters run | **Narrower, and accepted.** No assertion changed, and every test is still in one stage. That load was never a stated part of a test, but it had exposed races by chance. The tests that compile something themselves still run beside others |
 | Tests waited for the linters' lock | **Objected to, and cured.** CTest counted that wait against a fuzzer's 120 s and a unit test's 900 s. The linters now run first, and the lock has gone with its test |
@@ -403,7 +403,7 @@ It also read the product's side of the last fixes, looking for a false all-clear
 
 | test | why |
 |---|---|
-| The late crowd | It passes unexpectedly on a core that boots 864 guests in 3 s, which is over twice as fast as ours. A crowd that overloads the core has only the 90 s, and the reader saw no log of one over 384 |
+| The late crowd | It passes unexpectedly on a core that boots 896 guests in 3 s, which is over twice as fast as ours. A crowd that overloads the core has only the 90 s, but the late one is at most 64 more than one that was on time |
 | The packaged demo, on two cores with a fresh seed | Its slowest boot took 0.64 to 1.03 s of the 3 s in six runs. Beside three busy loops it took 1.59 to 2.95 s |
 | `events_random_faults`, on a fresh seed | **It did fail twice,** on seed 66445827 and a busy machine, once with the fix for a loaded report and once without. The audit called 98.3% and 98.9% of the clean readings good, where 99% must be. It called no other reading good. Four other runs passed. The cause has not been traced |
 | The two tests with a thread for each vCPU | They avoid the emulator's hang only while the kernel patches nothing, which no test checks |
