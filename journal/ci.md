@@ -248,3 +248,6 @@ Then a task of priority 99 froze that core for 220 ms at a time. That test and i
 
 **Three stages again.** With builds and linters beside the first tests, every core and the disk were busy for a quarter of an hour. One of the races of the last section needed a busy disk, and the emulator mismeasures its TSC when it is held up.
 Now the linters run first, and only the models run beside the builds. Tests could have waited for the linters' lock instead, but CTest would count that wait against their time limits. We chose that over the aim of 20 minutes, since one red run costs more than the minutes that it saves.
+
+**What can still fail by chance.** `events_random_faults` wants 99% of clean readings called good. At a load average over 100 one seed got 98.3 and 98.9%, and passed four other runs. Eight fresh seeds on free cores got at least 99.67%.
+The time that was missed was `unconfirmed`, just before dropouts. By the code, that follows when the first exchange after a dropout is too slow to prove 1 µs, as the manual says. We did not record that exchange, and the test is unchanged.

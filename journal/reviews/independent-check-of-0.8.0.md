@@ -3,7 +3,7 @@
 A model that wrote none of the product listed the promises from the customer's brief and the manual. It then checked applications' records against them, on commit d97e9f89. Five small changes to the code came later, and had only [a short repeat](#a-short-repeat).
 
 **No promise about time or calibration was broken, outside the [known issues](../../docs/known-issues.md).** That rests on 371 million readings under 2,808 faults, and on 749 acknowledged saves.
-Two reports can mislead in ways that the manual does not state: a [dropout that stays planned](#a-dropout-that-stays-planned), and a [standby that is called incomplete](#a-standby-that-is-called-incomplete).
+Two reports can mislead, in ways that the manual now states: a [dropout that stays planned](#a-dropout-that-stays-planned), and a [standby that is called incomplete](#a-standby-that-is-called-incomplete).
 
 ## What is promised, and what checked it
 
@@ -113,6 +113,7 @@ The three `trust_ended_early` are like the one above. Each came soon after an ag
 
 In the `overshoot`, a guest recovered from a marker and was SYNCED for 0.21 s, with a bound of at most 105 ns. It was then paused for 2.1 s, and came back in HOLDOVER, up to 293 ns off on the other side, with a bound of 1.9 µs.
 The correction had ended before the pause, so this is drift in an outage. The checker takes a correction to be over only after 0.3 s of SYNCED. That makes it the checker's alarm, by our reading of the promise, which does not say when a correction ends.
+A second reader agrees: the clock was within 105 ns when its exchanges stopped, and the 293 ns came from 0.14 ppm over 2.1 s with no correction.
 
 ## The scripts of earlier bugs
 
