@@ -193,6 +193,7 @@ Most of these are in [reviews/](reviews). Each holds the product of its day agai
 - [The check before release 0.6.0](reviews/release-check.md)
 - [Leads on programs and time sources](reviews/leads-on-programs-and-sources.md)
 - [The leads from testing the roll-out](reviews/leads-of-the-roll-out.md)
+- [A host and its guest, upgraded through dpkg](reviews/upgrade-through-dpkg.md)
 - [A cell on separate machines](cell-on-separate-machines.md)
 
 ### Searching every schedule
