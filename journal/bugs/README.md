@@ -13,7 +13,7 @@ Each bug has a file that says how it showed, its cause, what was tried, and its 
 
 | part | open | limits | fixed or closed |
 |---|---|---|---|
-| [Proof, steering and entering SYNCED](#proof-steering-and-entering-synced) | 3 | 7 | 35 |
+| [Proof, steering and entering SYNCED](#proof-steering-and-entering-synced) | 2 | 7 | 35 |
 | [Order across jumps and markers](#order-across-jumps-and-markers) | 1 | 5 | 46 |
 | [Lost files, and handles that follow](#lost-files-and-handles-that-follow) | 4 | 7 | 23 |
 | [Epochs and consent](#epochs-and-consent) | 0 | 0 | 35 |
@@ -28,8 +28,8 @@ Each bug has a file that says how it showed, its cause, what was tried, and its 
 | [Virtual machines: devices, hooks, marks and `qualify`](#virtual-machines-devices-hooks-marks-and-qualify) | 4 | 1 | 68 |
 | [Permissions and other users](#permissions-and-other-users) | 0 | 1 | 18 |
 | [Packages, units and upgrades](#packages-units-and-upgrades) | 0 | 0 | 31 |
-| [The simulator and the tests](#the-simulator-and-the-tests) | 0 | 0 | 27 |
-| all 694 | 31 | 48 | 615 |
+| [The simulator and the tests](#the-simulator-and-the-tests) | 0 | 0 | 28 |
+| all 694 | 30 | 48 | 616 |
 
 Within a part, the bugs that remain come first, and the rest are in the order of their files' names. A bug that crosses parts is listed once.
 
@@ -39,7 +39,6 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 |---|---|
 | [On a slow path, a daemon that is often away keeps SYNCED from lasting](slow-path-and-absent-daemon-enter-late.md) | **open** |
 | [Guests that seldom meet the daemon need over 3 s](stalled-crowd-enters-late.md) | **open** |
-| [On a crushed host, SYNCED can end before its promised time](synced-ends-before-its-promise.md) | **open** |
 | [A clock inside a wide proof can drift through the truth](clock-drifts-through-a-wide-proof.md) | **proved limit** |
 | [A large step of the rate takes readings further than a round trip from their bound](large-step-of-rate-outruns-a-round-trip.md) | **proved limit**, which the promises now state |
 | [A long outage that begins just after a recovery's first round makes SYNCED late](long-outage-in-a-recovery-enters-late.md) | **proved limit** |
@@ -799,6 +798,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [The simulator fell far behind a crowd that reboots, which looked like a herd](simulator-falls-behind-a-crowd-that-reboots.md) | fixed |
 | [`cotime sim --json` prints many lines](simulator-prints-json-on-many-lines.md) | fixed |
 | [Stolen time turned failed checks into skips, wrong answers among them](stolen-time-excuses-too-much.md) | fixed |
+| [In virtual time, SYNCED ended before its promised time](synced-ends-before-its-promise.md) | fixed |
 | [A test's application lost its last line](test-application-prints-in-a-handler.md) | fixed |
 | [A test failed on a machine that had just booted](test-needs-an-uptime-of-1000-s.md) | fixed |
 | [Three tests did not wait for the libvirtd that they had restarted](tests-do-not-wait-for-libvirtd.md) | fixed |

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "clock/page/entry.h"
-#include "clock/page/margin.h"
+#include "clock/page/prospect.h"
 
 namespace cotime::clock {
 
@@ -21,6 +21,10 @@ class PageModel {
     const std::uint64_t epoch = entry_.terms.leg_at(view.counter).model.epoch;
     lift(reading, reading.time + lag_behind(trace_of(reading.time, epoch), latest_));
     latest_ = trace_of(reading.time, epoch);
+    // Once for each leg, since working it out at every reading slows virtual time by a quarter.
+    const std::pair leg{entry_.terms.generation, view.counter < entry_.terms.from};
+    if (reading.status == Status::kSynced && std::exchange(promised_in_, leg) != leg)
+      synced_until_ = prospect_at(entry_.terms, view.counter).synced_until;
     return reading;
   }
 
@@ -69,7 +73,6 @@ class PageModel {
     entry_ = next;
     ceiling_ = cover_under(next.terms, ceiling_);
     current_ = next.terms.next.model;
-    synced_until_ = clock::synced_until(current_);
     if (next.found_wrong) retracted_ = next.found_wrong;
     doubted_ = false;
   }
@@ -79,6 +82,7 @@ class PageModel {
   std::uint64_t latest_ = 0;
   ClockModel current_;
   HostTime synced_until_{};
+  std::pair<std::uint64_t, bool> promised_in_;  // The leg that synced_until_ is of.
   std::optional<Stretch> retracted_;
   bool doubted_ = false;
 };

@@ -8,6 +8,7 @@
 
 #include <fstream>
 
+#include "clock/page/page_model.h"
 #include "clock/page/rig.h"
 
 namespace cotime::clock {
@@ -82,6 +83,37 @@ TEST(Page, SyncedEndsOnceAndWhenItSaidItWould) {
         ASSERT_EQ(cotime_synced_until(clock.get()), step <= 0 ? until : 0);
       }
     }
+  }
+}
+
+// A model takes over kLead after it is published. If the old one ends before that, there is a dropout.
+TEST(Page, PromisesANewModelsMarginOnlyIfTheOldOneLastsUntilItTakesOver) {
+  for (const Nanos left : {Nanos{0}, Nanos{60us}, kLead - 1ns, kLead, 2 * kLead}) {
+    SCOPED_TRACE(left.count());
+    Rig rig;
+    rig.set();
+    const Handle clock = rig.open();
+    const ClockModel old = rig.writer->current();
+    PageModel virtual_page;
+    virtual_page.publish(old, {rig.counter()});
+
+    rig.advance(synced_end(old) - left - rig.counter());
+    ClockModel renewed = old;
+    renewed.target = renewed.slew = {rig.counter(), rig.truth(), ppm(0)};
+    rig.writer->publish(renewed);
+    virtual_page.publish(renewed, {rig.counter()});
+    EXPECT_EQ(cotime_synced_until(clock.get()), ns(synced_until(left < kLead ? old : renewed)));
+
+    std::int64_t promised = 0;
+    for (Nanos passed{}; passed < 2 * kLead; passed += 1us, rig.advance(1us)) {
+      const cotime_reading reading = now(clock);
+      const std::int64_t until = cotime_synced_until(clock.get());
+      ASSERT_EQ(reading.status, left < passed && passed < kLead ? COTIME_HOLDOVER : COTIME_SYNCED);
+      ASSERT_GE(reading.status == COTIME_SYNCED ? until : reading.time_ns, promised);
+      ASSERT_EQ(ns(virtual_page.synced_until(virtual_page.read({rig.counter()}))), until);
+      promised = std::max(promised, until);
+    }
+    EXPECT_EQ(promised, ns(synced_until(renewed)));
   }
 }
 

@@ -262,15 +262,14 @@ def promises_of_crowded_hosts(folder):
     return promises
 
 
-@known_bug("synced-ends-before-its-promise")
-def test_synced_lasts_as_promised_on_a_crushed_host_with_own_oscillators(tmp_path):
+@pytest.mark.parametrize("seed", [601298, 601755])
+def test_synced_lasts_as_promised_on_a_crushed_host_with_own_oscillators(tmp_path, seed):
+    """On each host, a model is published just too late to take over before the last one ends."""
     text = CROWDED.replace('oscillator = "shared", sync_hz = "auto"', 'oscillator = "own"')
-    sim(written(tmp_path, text), "--virtual", "--seed", 601755, "--out", tmp_path)
+    sim(written(tmp_path, text), "--virtual", "--seed", seed, "--out", tmp_path)
     report = json.loads((tmp_path / "report.json").read_text())
     broken = {name for name, judged in report["promises"].items() if not judged["held"]}
-    assert broken <= {"recovery_3s", "synced_until_kept"} and not report["failures"]
-    with the_bug():
-        assert "synced_until_kept" not in broken
+    assert broken <= {"recovery_3s"} and not report["failures"]
 
 
 @known_bug("stalled-crowd-enters-late")
