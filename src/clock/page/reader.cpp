@@ -1,6 +1,6 @@
 #include "clock/page/reader.h"
 
-#include "clock/page/margin.h"
+#include "clock/page/prospect.h"
 #include "common/platform/lost_pages.h"
 
 namespace cotime::clock {
@@ -69,17 +69,9 @@ Outlook Reader::outlook() noexcept {
   const auto read = [this]() -> Outlook {
     HandleState::Careful result;
     read_carefully(result);
-    const Terms& terms = result.seen.terms;
     if (result.reading.status != COTIME_SYNCED) return {result.reading, HostTime{}, result.stands};
-    // A model that is about to take over counts if it goes on from this one with no dropout.
-    const ClockModel& model = terms.leg_at(result.seen.view.counter).model;
-    const bool hands_on = result.seen.view.counter < terms.from && synced_end(model) >= terms.from;
-    const Nanos widest = widest_error(model, result.seen.view.counter);
-    if (!hands_on) return {result.reading, synced_until(model), false, widest};
-    const Reading next = reading_at(terms.next.model, terms.from);
-    if (next.status != Status::kSynced)
-      return {result.reading, time_at(model, terms.from - Nanos{1}), false, widest};
-    return {result.reading, synced_until(terms.next.model), false, std::max(widest, next.error)};
+    const Prospect prospect = prospect_at(result.seen.terms, result.seen.view.counter);
+    return {result.reading, prospect.synced_until, false, prospect.widest};
   };
   return platform::unless_unmendable(
       read, [this] { return Outlook{files().handle.at_mark().reading, HostTime{}, true}; });
