@@ -13,6 +13,8 @@ Each series had a fresh cloud VM with 32 vCPUs of an AMD EPYC of family 25, and 
 |---|---|---|---|
 | the cell, controllers, reads and small hosts | 189; 5; 1 | 43; 10; 36 | 230 |
 | crowds of 512 and more | 8; 5; 5 | 10; 4; 3 | 250 |
+| the 256 again, and three traced hosts | 2; 0; 0 | 2; 11; 0 | 39 to 176 |
+| 336 pauses | 0.3; 0.1; 0.1 | 0.2; 0.1; 0.1 | 69 |
 | the baseline | 0.2; 0.1; 0.1 | 0.1; 0.5; 0.1 | 52 |
 
 `cell`, `cycles`, `goal/reads` and the crowds ran alone. The rest of the first series ran four at a time: ferrowind.toml and the firing on 8 cores, the hosts of 24 on 10, the loops and the 256 on 6, and the peers on 8.
@@ -26,7 +28,7 @@ The floor of a round is the CPU time of an empty `nanosleep` at 128 Hz beside a 
 | the worst guest's dropouts with the daemon gone for 30 s: own oscillators | 0 | | **1**; **1**; **1** | 0; 0; 0 | Met, likewise. 0.7.0 was out for 28.5 s |
 | ... on a steered reference | 0 | | † **all 24**, three times | 0; 0; 0 | Met, likewise |
 | hold-ups over 20 µs a second, of the worst 1 kHz loop that sleeps | 0 | 300 to 390 of the machine's own | **3.2**; **3.1**; **3.1** | **0.8**; **0.4**; **1.1** | Missed. [Flushes and short sleeps](slack.md#what-limits-the-misses); these runs were not traced |
-| ... the longest, µs | 20, and never 50 | | **159**; **771**; **324** | **690**; **631**; **983** | Missed, and no better than 0.7.0. Time that is stolen during an agent's turn counts as ours |
+| ... the longest, µs | 20, and never 50 | | **159**; **771**; **324** | **690**; **631**; **983** | Missed, and twice 0.7.0's at the median. Time that is stolen during an agent's turn counts as ours |
 | ... of a loop that never sleeps | 50 | 11 to 17 | **7,676**; **5,068**; **5,832** | **4,918**; **5,588**; **4,863** | Missed. [Rounds that wait for a late daemon](slack.md#what-limits-the-misses) |
 | an agent's CPU for a round beside loops, the daemon on a free core, µs | 15 | 11 to 17 | **153**; **142**; **116** | **161**; **144**; **117** | Missed, with no gain. [The wait for the first answer](free-core.md#what-limits-the-round) |
 | ... the daemon also on the loops' cores | 15 | 11 to 17 | **244**; **226**; **144** | **133**; **101**; **150** | Missed. [The new way of meeting lost](meeting.md#the-decision) |
@@ -37,7 +39,7 @@ The floor of a round is the CPU time of an empty `nanosleep` at 128 Hz beside a 
 | ... 256 on 4 | 100 | 37 to 67 in a trial | **276**; **249**; **245** | **161**; **185**; [none](#a-pause-that-gave-no-figure) | Missed. [The last wait for a core](stated-rate.md#results) |
 | the least margin then, s: 24 on 8 | 30 | | **1.00**; **0.67**; **0.73** | 30; 30; 30 | Met, by [the stated rate](stated-rate.md) |
 | ... 256 on 4 | 30 | | **0.90**; **0.75**; **0.58** | 30; 30; 29.9 | Met. A margin falls by up to 125 ms between rounds |
-| a boot of all, s: 1,024 own on 8 | 2 | 0.37 | **3.08**; **2.61**; **2.41** | **2.97**; **2.93**; **3.07** | Missed. [Starts, and waits for a core](where-the-time-goes.md); [the locks are not the cure](boot-without-locks.md) |
+| a boot of all, s: 1,024 own on 8 | 2 | 0.37 | **3.08**; **2.61**; **2.41** | **2.97**; **2.93**; **3.07** | Missed. [Starts, and waits for a core](where-the-time-goes.md#080); [the locks are not the cure](boot-without-locks.md) |
 | ... 4,096 shared on 32 | 3 | 0.37 | **7.75**; **9.75**; **8.34** | **9.58**; **6.74**; **7.33** | Missed, likewise |
 | ... the worst guest's dropouts there | 0 | | **1**; 0; 0 | 0; 0; 0 | Met. The 1,024 had none in either release |
 | a read over `clock_gettime`: one thread | 1.25 | 0.76 | 1.25; 1.23; 1.23 | **1.27**; **1.26**; **1.29** | Missed, where 0.7.0 met it. [The locked swap](read-cost.md#members-that-share-a-word) |
@@ -62,7 +64,8 @@ The targets for CPU are half of 0.7.0's. That of the 1,024 was set as 80, from a
 | ... 512 own | 145; 165; 158 | 186; 165; 184 | **Worse** |
 | ... 1,024 own | 139; 137; 139 | 163; 166; 155 | **Worse** |
 | ... 4,096 shared | 471; 417; 390 | 322; **539**; 302 | Lower at the median, but one run passed 500 |
-| ... the other four full hosts, and ferrowind.toml | | | Held |
+| ... the other four full hosts, and ferrowind.toml | | | Within 0.7.0's range, or below it, at the median |
+| ... the traced hosts, once each: loops; 1,024 own | 143; 148 | 251; 246 | **Worse.** The three others were within 21 ns |
 | p99 error on an idle host with no faults, ns: shared | 25; 29; 43 | 15; 15; 15 | Better |
 | ... own | 56; 51; 61 | 39; 40; 37 | Better |
 | ‡ an outage of 30 s with no standby: the worst own oscillator's time outside SYNCED, s | 28.667; 28.661; 28.666 | 28.680; 28.664; 28.670 | 3 to 13 ms longer |
@@ -101,7 +104,24 @@ The reads are [the price of a cheaper paced read](read-cost.md#members-that-shar
 In the third run of `resume/256-on-4`, the suite waited 20 s in vain for every guest to enter SYNCED after the pause. Yet it counted no dropout and no time outside SYNCED, and every guest reported a margin of at least 29.9 s.
 A guest that had left and stayed out would have counted as both. So all were SYNCED, and the watcher never saw at least one of them outside.
 
-It visits each clock every 5 ms, and a guest can now be back in two rounds. That run lost 36 s to the VM's host, so a stall of the watcher is the likely cause. The logs did not outlive the machine, so that is not proved.
+It visits each clock every 5 ms, and a guest can now be back in two rounds. So we suspected that the watcher had come too late, but that run's logs were not kept.
+
+So a later series ran that case alone, three times in each of three runs:
+
+| | 0.7.0 | 0.8.0 |
+|---|---|---|
+| 256 on 4: SYNCED after a pause, ms | **272**; **261**; **226**; **262**; **266**; **261**; **196**; **239**; **291** | **167**; **147**; **183**; none; **140**; **119**; **126**; **130**; **169** |
+
+It happened once more, and the watcher's log showed five guests that it had never seen outside SYNCED. A guest that ignored its marker would look the same, and that would be a serious bug.
+So a last series paused such hosts 336 times for each release, four hosts at a time. In every second pause the guests stayed stopped for 50 ms after the marking, so that the watcher could not lose the race.
+
+| pauses in which a guest was never seen outside SYNCED, of 168 | 0.7.0 | 0.8.0 |
+|---|---|---|
+| resumed as soon as `cotime mark` returns, as in the suite | 0 | 2, with one guest each |
+| resumed 50 ms later | 0 | 0 |
+
+With the wait, every guest was seen outside before it resumed. The two other pauses were those in which the watcher came latest: 13 ms after the resume, against 11 at most in the rest. Every guest was SYNCED again when checked, a second after each resume.
+So we take it for a race in the benchmark, which `FullHost.pause` still has. That wait would remove it.
 
 ## Against the baseline
 

@@ -17,7 +17,7 @@ The aim was that a round costs microseconds, and holds up no controller. What wa
 | † six sleeping loops in 6 s: hold-ups over 50 µs | 0 | 56 (52 to 86) | **1** (0 to 6) | | Not traced; see [the slack's limits](../slack.md#what-limits-the-misses) |
 | † ... over 20 µs a minute, the worst loop | 1 | 260 (250 to 380) | **10** (10 to 120) | | One hold-up in 6 s counts as 10 |
 | † the longest for a loop that never sleeps, ms | 0.05 | 4.3 (4.1 to 7.4) | **3.8** (3.6 to 4.7) | 0.013 to 0.028 | Not traced here. Earlier, rounds that waited for a late daemon |
-| a boot of 1,024 own on 8, s | 2 | 2.63 (2.46 to 2.81) | **2.65** (2.62 to 3.36) | 0.37 | [Waits for the folder's lock, and for a core](../where-the-time-goes.md#080) |
+| a boot of 1,024 own on 8, s | 2 | 2.63 (2.46 to 2.81) | **2.65** (2.62 to 3.36) | 0.37 | [Waits for the folder's lock, and for a core](../where-the-time-goes.md#080-before-its-last-changes) |
 | † 4,096 shared on 32 | 3 s | did not finish | **did not finish** | 0.37 | See below |
 
 The floor of a round is the CPU time of an empty `nanosleep` at 128 Hz beside a busy loop, in six runs on the second VM. The floors for CPU are that times the rounds at the full rate.
