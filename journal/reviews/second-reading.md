@@ -407,3 +407,16 @@ It also read the product's side of the last fixes, looking for a false all-clear
 | The packaged demo, on two cores with a fresh seed | Its slowest boot took 0.64 to 1.03 s of the 3 s in six runs. Beside three busy loops it took 1.59 to 2.95 s |
 | `events_random_faults`, on a fresh seed | **It did fail twice,** on seed 66445827 and a busy machine, once with the fix for a loaded report and once without. The audit called 98.3% and 98.9% of the clean readings good, where 99% must be. It called no other reading good. Four other runs passed. The cause has not been traced |
 | The two tests with a thread for each vCPU | They avoid the emulator's hang only while the kernel patches nothing, which no test checks |
+
+### What virtual time promises of SYNCED
+
+This is a model's second reading of a45cff11 and fd0daec5, which [changed what the virtual judge is told](../bugs/synced-ends-before-its-promise.md) of `cotime_synced_until`. It wrote neither.
+It replayed six crushed hosts before and after, and compared every field of their reports. Four are the same. On seeds 601298 and 601755 only the breach of this promise has gone, and the dropout is still listed.
+
+| change | verdict |
+|---|---|
+| `Reader::outlook` calls `prospect_at` | The library's answers are unchanged. Each of the three branches has the same condition, time and width as before, from the same terms and counter, and `stands` is still false |
+| `PageModel` promises what `prospect_at` gives | **Asks less, and accepted.** The judge's own code is untouched. It no longer holds the clock to a new model's margin in the 262 µs before that takes over, if the old one ends sooner. No application was ever given that promise. It is now stricter if the next model does not begin SYNCED, since it checks the library's answer there |
+| `PageModel` works that out once for each leg | Sound. Every change of the terms raises the generation, a boot resets the whole page, and the answer depends on the counter only through its leg |
+| The two share one rule | Accepted. A promise that is too long still shows, since the judge compares it with later readings. One that is too short, but never falls, is no breach, live or virtual, and was none before. The new unit test states its expected times without `prospect_at`, on both sides of the limit. It does not reach the branch for a next model that is not SYNCED |
+| The mark is off for a SYNCED that ends early | Stricter. The old seed stays, a second is added, and neither may break this promise |
