@@ -37,8 +37,10 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [A round that is held up after its first exchange forgets the clock's side](held-up-round-forgets-its-side.md) | **open** |
 | [On a slow path, a daemon that is often away keeps SYNCED from lasting](slow-path-and-absent-daemon-enter-late.md) | **open** |
 | [Guests that seldom meet the daemon need over 3 s](stalled-crowd-enters-late.md) | **open** |
+| [A clock that has just entered SYNCED can overshoot if exchanges stop](synced-clock-runs-at-a-wide-middle.md) | **open** |
 | [A clock inside a wide proof can drift through the truth](clock-drifts-through-a-wide-proof.md) | **proved limit** |
 | [A large step of the rate takes readings further than a round trip from their bound](large-step-of-rate-outruns-a-round-trip.md) | **proved limit**, which the promises now state |
 | [A long outage that begins just after a recovery's first round makes SYNCED late](long-outage-in-a-recovery-enters-late.md) | **proved limit** |

@@ -35,5 +35,5 @@ But it looks only at bounded readings. Such a clock still passes the truth, on i
 
 `test_a_young_clock_does_not_drift_through_the_truth_in_long_stalls`, in tests/sim/virtual/test_fleet.py, is expected to fail.
 
-**What this is not.** A clock whose first exchange was a good one knows its side, however wide the proof then grows. [That overshoot](new-crystal-outruns-the-leeway.md) is fixed.
+**What this is not.** A clock whose first exchange was a good one knows its side, however wide the proof then grows. [That overshoot](new-crystal-outruns-the-leeway.md) is fixed, unless [the round is held up before it steers](held-up-round-forgets-its-side.md).
 On 3,000 fresh hosts of the test's scenario, the same three overshot before that fix and after, by up to 6.7 µs. The test now also fails if more than one of its 200 hosts overshoots, or any by over 32 µs.

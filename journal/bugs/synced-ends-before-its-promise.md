@@ -26,7 +26,7 @@ A test then put the unchanged library through the same moment. It promised only 
 | 25,600 more, from seed 1000000 | 2 | 0 | 32,277 | 5.475 s |
 | 200 with random faults and paths, from seed 2000000 | 0 | 0 | 1,710 | 30.380 s |
 
-Four of the 25,600 hosts have an overshoot, with this fix and without, and in 0.7.0. It has not been traced. Its size is 411 ns for seed 1015510, 266 ns for 1017275, 6,185 ns for 1018601 and 660 ns for 1020359.
+Four of the 25,600 hosts have an overshoot, with this fix and without, and in 0.7.0. They are two other bugs: three [have just entered SYNCED](synced-clock-runs-at-a-wide-middle.md), and one [forgets its side](held-up-round-forgets-its-side.md).
 
 **Tests.** `Page.PromisesANewModelsMarginOnlyIfTheOldOneLastsUntilItTakesOver` publishes a model on either side of that limit. It holds the library to its promise at every microsecond, and `PageModel` to the library's answer.
 `test_synced_lasts_as_promised_on_a_crushed_host_with_own_oscillators`, in tests/sim/virtual/test_fleet.py, has lost its mark and runs both hosts.

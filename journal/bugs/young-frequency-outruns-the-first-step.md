@@ -46,6 +46,6 @@ The seven overshoots that remain are just as large if the clock never leaves its
 We traced two of them, on seeds 104151 and 705881. They last 6 and 44 ms, and each comes in a long silence just after the clock has entered SYNCED.
 Before the fix, an unanswered round replaced the clock's model there, and with it it does not. By reading, such a round may do so only if it stays under the widest bound of the model in force, and the overshoot had made that bound wider.
 
-Left to try: let an unanswered round take a model that lengthens the margin.
+Left to try: let an unanswered round take a model that lengthens the margin. The same overshoot [remains in SYNCED](synced-clock-runs-at-a-wide-middle.md).
 
 **Test.** `test_a_clock_that_has_just_left_its_edge_does_not_overshoot_in_a_stall`, in tests/sim/virtual/test_fleet.py, fails without the fix.

@@ -262,14 +262,38 @@ def promises_of_crowded_hosts(folder):
     return promises
 
 
+def report_of_a_crushed_host(folder, seed):
+    text = CROWDED.replace('oscillator = "shared", sync_hz = "auto"', 'oscillator = "own"')
+    sim(written(folder, text), "--virtual", "--seed", seed, "--out", folder)
+    return json.loads((folder / "report.json").read_text())
+
+
 @pytest.mark.parametrize("seed", [601298, 601755])
 def test_synced_lasts_as_promised_on_a_crushed_host_with_own_oscillators(tmp_path, seed):
     """On each host, a model is published just too late to take over before the last one ends."""
-    text = CROWDED.replace('oscillator = "shared", sync_hz = "auto"', 'oscillator = "own"')
-    sim(written(tmp_path, text), "--virtual", "--seed", seed, "--out", tmp_path)
-    report = json.loads((tmp_path / "report.json").read_text())
+    report = report_of_a_crushed_host(tmp_path, seed)
     broken = {name for name, judged in report["promises"].items() if not judged["held"]}
     assert broken <= {"recovery_3s"} and not report["failures"]
+
+
+def assert_no_overshoot_on_a_crushed_host(folder, seed, known_ns):
+    """`known_ns` is what docs/known-issues.md says. A larger overshoot is a real failure."""
+    report = report_of_a_crushed_host(folder, seed)
+    broken = {name for name, judged in report["promises"].items() if not judged["held"]}
+    assert broken <= {"recovery_3s", "no_overshoot"} and not report["failures"]
+    assert report["worst"]["overshoot_ns"]["value"] <= known_ns
+    with the_bug():
+        assert "no_overshoot" not in broken
+
+
+@known_bug("synced-clock-runs-at-a-wide-middle")
+def test_a_clock_that_has_just_entered_synced_does_not_overshoot_in_a_silence(tmp_path):
+    assert_no_overshoot_on_a_crushed_host(tmp_path, seed=1020359, known_ns=700)
+
+
+@known_bug("held-up-round-forgets-its-side")
+def test_a_clock_keeps_to_the_side_that_an_exchange_of_a_held_up_round_proved(tmp_path):
+    assert_no_overshoot_on_a_crushed_host(tmp_path, seed=1018601, known_ns=6_200)
 
 
 @known_bug("stalled-crowd-enters-late")
