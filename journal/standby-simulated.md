@@ -64,3 +64,19 @@ These are single runs, with a limit of 1 ppm, in a VM whose other cores had a lo
 In each of the four dropouts, one guest had no exchange for about 0.4 s, while the agents took 4.8 of the 8 cores. Two came while the daemon served, and two while the standby did.
 With 240 guests, one or two of the daemon's eleven kills in each run cost some stamps their SYNCED. [One cause was a responder that lost its core among the pages](standby.md#stale-writes). That file also has the runs of 512.
 To see whether the standby serves worse, we let the two take turns of 3 s for a minute, twice, with 24 guests on `tai`. The 99th percentile of the bound was 427 and 295 ns under the standby, and 362 and 321 ns under the daemon.
+
+## On two cores
+
+The test that stamps keep their TAI failed when the default tests ran on two cores: 2.5% of one guest's stamps lapsed, where it allows 2%. Its 24 guests, whose scenario is meant for four cores, then want more CPU time than there is.
+
+| on-tai.toml | cores | runs | stamps of the worst guest that were not SYNCED |
+|---|---|---|---|
+| 24 guests | 4 | 9 | 0.00% in each |
+| 12 guests | 2 | 6 | 0.00% in each |
+| 24 guests, with no fault | 2 | 6 | 0.00 to 0.19% |
+| 24 guests | 2 | 6 | 0.35 to 6.5% |
+
+We had guessed that the load alone explained it, but it takes the faults too. In the failed run all guests lapsed alike, so the host's translation had grown stale. We infer that the one process that was left waited for a core, and did not trace it.
+No guest dropped out. Neither process has its packaged weight in this scenario.
+
+So the standby does not keep TAI on a host that is so overloaded. That is open, and has no expected failure, since it shows only by chance. The test keeps its limit, and now gives a machine of under four cores six guests for each, as it has on four.
