@@ -17,7 +17,8 @@ def file_of(file_of, tmp_path_factory):
         if name not in ONE_AT_A_TIME:
             return file_of(name)
         file = tmp_path_factory.mktemp("sized") / file_of(name).name
-        file.write_text(file_of(name).read_text().replace("guests = 24", f"guests = {GUESTS}"))
+        text = file_of(name).read_text().replace("guests = 24", f"guests = {GUESTS}")
+        file.write_text(text.replace('"12-23"', f'"{GUESTS // 2}-{GUESTS - 1}"'))
         return file
 
     return sized
