@@ -251,3 +251,10 @@ Now the linters run first, and only the models run beside the builds. Tests coul
 
 **What can still fail by chance.** `events_random_faults` wants 99% of clean readings called good. At a load average over 100 one seed got 98.3 and 98.9%, and passed four other runs. Eight fresh seeds on free cores got at least 99.67%.
 The time that was missed was `unconfirmed`, just before dropouts. By the code, that follows when the first exchange after a dropout is too slow to prove 1 µs, as the manual says. We did not record that exchange, and the test is unchanged.
+
+| `.ci/run` from a fresh clone, on 32 cores | build; linters | computing; mixed; measuring | all, s | result |
+|---|---|---|---|---|
+| two stages, with an empty ccache and other builds beside it | 75; 1,033, beside the tests | 1,259 for the first two; 488 | 1,822 | 538 passed |
+| three stages | 31; 145 | 319; 613; 483 | 1,592 | 538 passed |
+
+So the aim of 20 minutes is missed by six and a half. The last two stages alone take 18, since their tests hold 32,000 core-seconds and use 12,000.
