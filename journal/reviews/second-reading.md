@@ -420,3 +420,16 @@ It replayed six crushed hosts before and after, and compared every field of thei
 | `PageModel` works that out once for each leg | Sound. Every change of the terms raises the generation, a boot resets the whole page, and the answer depends on the counter only through its leg |
 | The two share one rule | Accepted. A promise that is too long still shows, since the judge compares it with later readings. One that is too short, but never falls, is no breach, live or virtual, and was none before. The new unit test states its expected times without `prospect_at`, on both sides of the limit. It does not reach the branch for a next model that is not SYNCED |
 | The mark is off for a SYNCED that ends early | Stricter. The old seed stays, a second is added, and neither may break this promise |
+
+### The standby's test on two cores
+
+This is a model's second reading of 6a698bbc and 9ec4228d, which [give a small machine fewer guests](../standby-simulated.md#on-two-cores). It wrote neither, ran only the test of links, and did not repeat the authors' runs.
+
+| change | verdict |
+|---|---|
+| On four cores or more | As strict. Both scenarios keep their exact text, and no limit or assertion changed |
+| On fewer cores, six guests for each | **Narrower, and accepted only as an open fault.** It is the load for each core that four cores have. But the lapses need the faults as well as the load, so they are the product's, and no test now meets them. The tests of promises and dropouts share these runs, so they meet the lighter load too. So does one-at-a-time.toml, for which the journal has no figures |
+| The group of guests 12 to 23 | The first commit left it naming guests that a small run lacks. The second mends that. If a scenario's numbers change, the replacements silently do nothing |
+| The manual's new sentences | **Objected to.** "That has been seen" states a cause that the journal only infers. The 12 ms match 20 ms less one tick, and the journal has no measurement of them. Readings stay SYNCED only for as long as their holdover margin lasts |
+| The promises | Their text is unchanged, but they say without exception that a standby keeps UTC and TAI SYNCED. So this is a shortfall, and **the known issues, which claim to list every one, leave it out.** The lapsed stamps were not called SYNCED, so no answer was wrong |
+| `runs` lasts for a module, where it lasted for a session | Safe under CTest, which gives each file its own process. Only test_scenarios.py and test_long_scenarios.py also use it, and they get the same files as before. If one pytest is given several of these files, each starts the scenarios of all, since `chosen` looks at the whole session. That costs only time |
