@@ -1,13 +1,12 @@
 # Bugs
 
 Each bug has a file that says how it showed, its cause, what was tried, and its test. Most files describe the product as it was then, so many name code that has since gone.
-[Known issues](../../docs/known-issues.md) tells users of those that remain, and [a second reading](../reviews/proofs-second-reading.md) judges their proofs.
+The [known issues](../../README.md#known-issues) and the [proved limits](../../docs/known-issues.md) tell users of those that remain, and [a second reading](../reviews/proofs-second-reading.md) judges their proofs.
 
 | state | means |
 |---|---|
 | open | It remains, and nobody has shown that it must |
 | proved limit | It remains, since no fix can be whole without breaking a promise |
-| limit of this design | It remains, since a fix needs a new mechanism in a part that is finished |
 | fixed | It no longer shows. If a narrower case remains, the file says so or links to it |
 | closed | It ended with no fix of its own |
 
@@ -43,10 +42,10 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A clock that has just entered SYNCED can overshoot if exchanges stop](synced-clock-runs-at-a-wide-middle.md) | **open** |
 | [A clock inside a wide proof can drift through the truth](clock-drifts-through-a-wide-proof.md) | **proved limit** |
 | [A large step of the rate takes readings further than a round trip from their bound](large-step-of-rate-outruns-a-round-trip.md) | **proved limit**, which the promises now state |
-| [A long outage that begins just after a recovery's first round makes SYNCED late](long-outage-in-a-recovery-enters-late.md) | **proved limit** |
+| [A long outage that begins just after a recovery's first round makes SYNCED late](long-outage-in-a-recovery-enters-late.md) | **open** |
 | [A guest can enter SYNCED on luck, and drop out with no fault](lucky-guest-enters-too-soon.md) | **proved limit** |
 | [With a steered reference, guests rode out 350 ms where 400 were promised](steered-reference-rides-out-less.md) | **proved limit**, which the promises now state |
-| [A jump that nobody announces leaves readings SYNCED and wrong](unannounced-jump-is-synced-and-wrong.md) | **proved limit** |
+| [A jump that nobody announces leaves readings SYNCED and wrong](unannounced-jump-is-synced-and-wrong.md) | **open** |
 | [Under a very wide envelope a guest is never SYNCED](wide-envelope-is-never-synced.md) | **proved limit** |
 | [On a crowded host, a booting clock overshot by tens of microseconds](boot-overshoots-at-a-guessed-frequency.md) | fixed |
 | [Of a drift out of the envelope, only the last round was found wrong](drift-is-found-wrong-only-at-its-end.md) | fixed |
@@ -91,8 +90,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Any user could stall an observer's read](any-user-stalls-an-observer.md) | **open** |
 | [A counter that goes back with no dated marker puts handles out of order](jump-back-without-a-date.md) | **proved limit** |
 | [Any member can stop the guest's clock, or set it far ahead](member-can-move-the-clock.md) | **proved limit** |
-| [After a marker with no usable date, a member reads below an observer](member-reads-below-an-observer.md) | **limit of this design** |
-| [A move shields stamps from a step that nothing had shown](move-shields-stamps-from-a-step.md) | **proved limit** |
+| [After a marker with no usable date, a member reads below an observer](member-reads-below-an-observer.md) | **open** |
+| [A move shields stamps from a step that nothing had shown](move-shields-stamps-from-a-step.md) | **open** |
 | [After a leap with no dated marker, SYNCED takes twice the leap](undated-leap-takes-twice-its-length.md) | **proved limit** |
 | [With the reference `tai`, each alarm puts the clock another second ahead at the next marker](alarms-pile-up-a-lead.md) | fixed |
 | [An old copy of the region, from another timescale, turns its age into a lead](copied-region-of-another-timescale-leaves-a-lead.md) | fixed |
@@ -149,11 +148,11 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A cut clock file kills a thread that blocks SIGBUS](cut-page-kills-some-applications.md) | **open** |
 | [A region that a program hides after opening passes for a lost one](hidden-region-passes-for-lost.md) | **open** again, as [another bug](bound-folder-passes-for-a-loss.md) |
 | [A mount over the page or the ceiling ended a clock that could not be replaced](mount-over-a-file-ends-the-clock.md) | **open** |
-| [The first epoch's id is used again once every trace of the clock is lost](first-epoch-is-used-again.md) | **limit of this design** |
+| [The first epoch's id is used again once every trace of the clock is lost](first-epoch-is-used-again.md) | **open** |
 | [A program that drops root under a filter never follows a new page](handle-that-dropped-root-never-follows.md) | **proved limit** |
-| [After a loss, one handle may read below what another read in the epoch before](handles-disagree-after-a-loss.md) | **limit of this design** |
-| [With no agent, a plain user was told "Permission denied"](plain-user-needs-a-running-agent.md) | **proved limit** |
-| [Young stamps lose their bound between a cut of the page and the handover](stamps-lose-their-bound-before-a-handover.md) | **limit of this design** |
+| [After a loss, one handle may read below what another read in the epoch before](handles-disagree-after-a-loss.md) | **proved limit** |
+| [With no agent, a plain user was told "Permission denied"](plain-user-needs-a-running-agent.md) | **open** |
+| [Young stamps lose their bound between a cut of the page and the handover](stamps-lose-their-bound-before-a-handover.md) | **open** |
 | [A handle that has yet to follow to a new page stands, if that page is lost too in an outage](stranded-handle-stands.md) | **proved limit** |
 | [A handle stays SYNCED on files that were both deleted while no agent or daemon ran](synced-on-lost-files.md) | **proved limit** |
 | [A long path or idle connections kept applications from opening the clock](agent-lends-to-nobody.md) | fixed |
@@ -297,10 +296,10 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A fed system clock that is set back stays wrong for as long](fed-clock-stays-set-back.md) | **open** |
 | [A kernel timestamp from between two steps can get a false bound](bridge-cannot-see-between-steps.md) | **proved limit** |
 | [After a step ahead and its correction, a bridge gives no bound for the length of the step](bridge-doubts-skipped-times.md) | **proved limit** |
-| [A fed guest's system clock does not always leap with its host's](fed-guest-leaps-apart-from-its-host.md) | **proved limit** |
-| [After a slight breach of the steering limit, a far deadline is wrong for over 20 ms](slight-breach-misleads-deadlines.md) | **proved limit** |
+| [A fed guest's system clock does not always leap with its host's](fed-guest-leaps-apart-from-its-host.md) | **open** |
+| [After a slight breach of the steering limit, a far deadline is wrong for over 20 ms](slight-breach-misleads-deadlines.md) | **open** |
 | [Through chrony, the guest's system clock is over 1 µs off when the host starts or ends a slew](system-clock-lags-a-slew-of-the-host.md) | **proved limit** |
-| [Translations are wrong for up to 20 ms after the host's system clock steps](translation-lags-a-step.md) | **proved limit** |
+| [Translations are wrong for up to 20 ms after the host's system clock steps](translation-lags-a-step.md) | **open** |
 | [A ptp4l that is a transparent clock passed our questions on, and is called silent](transparent-clock-cannot-be-asked.md) | **proved limit** |
 | [After a step back, a bridge gave no bound for the length of the step](bridge-is-blind-after-a-step-back.md) | fixed |
 | [After a step on a leap day, deadlines beyond midnight were 1 s late](cancelled-leap-moves-deadlines.md) | fixed |
@@ -337,7 +336,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 |---|---|
 | [A Python handler that runs as a wait begins is told of cotime's pipe](python-handler-is-told-of-the-pipe.md) | **open** |
 | [Two cycles on one event loop fired out of order](two-cycles-on-one-loop-fire-late.md) | **open** |
-| [A forked child's check takes the notice of its parent's watch](inherited-watch-takes-the-notice.md) | **proved limit** |
+| [A forked child's check takes the notice of its parent's watch](inherited-watch-takes-the-notice.md) | **open** |
 | [A backup thread silenced the descriptor for a tick that it could not take](backup-silences-the-descriptor.md) | fixed |
 | [Cancelling a thread that used a watch or a bridge aborted the program](cancelled-thread-aborts-in-a-close.md) | fixed |
 | [A forked child's signal ends its parent's wait in Python](childs-signal-ends-a-python-wait.md) | fixed |
@@ -383,7 +382,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Under `cotime run`, a timerfd is early for a read that the library does not see](run-timer-is-early-through-a-duplicate.md) | **open** |
 | [Under `cotime run`, a deadline that bypasses the C library is not translated](run-direct-deadlines-are-not-moved.md) | **proved limit** |
 | [Under `cotime run`, a second loop finds itself late](run-second-loop-finds-itself-late.md) | **proved limit** |
-| [`cotime run` takes the jitter of a steady loop for steering](run-takes-jitter-for-steering.md) | **proved limit** |
+| [`cotime run` takes the jitter of a steady loop for steering](run-takes-jitter-for-steering.md) | **open** |
 | [A thread that ended within a replaced call aborted the program](run-cancelled-thread-aborts.md) | fixed |
 | [A child that started while the agent was down was never signalled](run-child-without-a-clock.md) | fixed |
 | [After an upgrade, the new children of a running `cotime run` were off the schedule](run-children-after-an-upgrade.md) | fixed |
@@ -481,16 +480,16 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 |---|---|
 | [A pause in a guest's first second makes SYNCED time bad](early-pause-stretches-a-boot.md) | **open** |
 | [A load that fails is logged as a dropout](failed-load-is-logged-as-a-dropout.md) | **open** |
-| [`audit` said good for a reading that followed a lost page](audit-misses-a-late-follower.md) | **proved limit** |
-| [`audit` says good while an observer that had read ahead has no bound](audit-misses-an-observer-that-read-ahead.md) | **limit of this design** |
-| [A host stays unknown after a VM with a deleted region has ended](ended-vm-keeps-its-host-unknown.md) | **limit of this design** |
-| [A file that was lost and put back left no trace, so the audit said good](file-that-is-put-back-is-audited-good.md) | **limit of this design** |
+| [`audit` said good for a reading that followed a lost page](audit-misses-a-late-follower.md) | **open** |
+| [`audit` says good while an observer that had read ahead has no bound](audit-misses-an-observer-that-read-ahead.md) | **open** |
+| [A host stays unknown after a VM with a deleted region has ended](ended-vm-keeps-its-host-unknown.md) | **open** |
+| [A file that was lost and put back left no trace, so the audit said good](file-that-is-put-back-is-audited-good.md) | **open** |
 | [A host was good while one of its VMs had no region](host-is-good-beside-a-vm-with-no-region.md) | **proved limit** |
-| [A marked jump is logged as `found_wrong` if its marker is lost with the region](lost-marker-is-found-wrong.md) | **limit of this design** |
-| [A reboot that repeats dates hides the end of the last boot](reboot-repeats-unwatched-dates.md) | **proved limit** |
-| [A process guest that is launched again stays unknown](relaunch-stays-unknown.md) | **limit of this design** |
-| [Two steps of the system clock that nobody saw hide a second pass](two-unseen-steps-hide-a-pass.md) | **proved limit** |
-| [A marker with no date makes the dropout before it planned](undated-marker-excuses-a-dropout.md) | **limit of this design** |
+| [A marked jump is logged as `found_wrong` if its marker is lost with the region](lost-marker-is-found-wrong.md) | **open** |
+| [A reboot that repeats dates hides the end of the last boot](reboot-repeats-unwatched-dates.md) | **open** |
+| [A process guest that is launched again stays unknown](relaunch-stays-unknown.md) | **open** |
+| [Two steps of the system clock that nobody saw hide a second pass](two-unseen-steps-hide-a-pass.md) | **open** |
+| [A marker with no date makes the dropout before it planned](undated-marker-excuses-a-dropout.md) | **proved limit** |
 | [`audit` and `events` never ended beside a hung disk](audit-hangs-behind-the-daemon.md) | fixed |
 | [What `audit` and `events` got wrong against applications' readings](audit-held-against-readings.md) | fixed |
 | [`audit` said good for one reading after a region was lost at an agent's start](audit-misses-a-follower-after-a-lost-region.md) | fixed |

@@ -1,20 +1,19 @@
-"""docs/known-issues.md lists just the bugs that have a test which is expected to fail."""
+"""The README and docs/known-issues.md list just the bugs that have a test which is expected to fail, each once."""
 
 import re
 
 from rig import SOURCE
 
 
-def bugs_in(document):
-    return re.findall(r"journal/bugs/([\w-]+)\.md\)", (SOURCE / document).read_text())
+def bugs_in(text):
+    return re.findall(r"journal/bugs/([\w-]+)\.md\)", text)
 
 
 def test_each_known_issue_has_a_test_and_each_such_test_an_issue():
     tests = [file for ending in ("py", "cpp") for file in (SOURCE / "tests").rglob(f"*.{ending}")
              if file.parent.name != "support"]
     marked = {name for file in tests for name in re.findall(r'known_bug\(\s*"([\w-]+)"', file.read_text())}
-    assert sorted(bugs_in("docs/known-issues.md")) == sorted(marked)
-
-
-def test_the_readme_names_no_other_bug():
-    assert set(bugs_in("README.md")) <= set(bugs_in("docs/known-issues.md"))
+    open_bugs, _, untested = (SOURCE / "README.md").read_text().partition("<summary>Not yet tested</summary>")
+    limits = (SOURCE / "docs/known-issues.md").read_text()
+    assert sorted(bugs_in(open_bugs) + bugs_in(limits)) == sorted(marked)
+    assert not marked.intersection(bugs_in(untested))

@@ -1,4 +1,4 @@
-// Tests of the bugs in docs/known-issues.md. Each is named after its file in journal/bugs.
+// Tests of the open bugs and the proved limits. Each is named after its file in journal/bugs.
 #pragma once
 
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-"""Tests of the bugs in docs/known-issues.md. Each is named after its file in journal/bugs.
+"""Tests of the open bugs and the proved limits. Each is named after its file in journal/bugs.
 
     @known_bug("some-name")
     def test_what_is_promised(plant):

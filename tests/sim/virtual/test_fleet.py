@@ -150,7 +150,7 @@ event = [{kind = "delay", where = "hidden", direction = "to_host", ns = 700, jit
     assert {name for name, promise in promises.items() if promise["breaches"]} <= {"recovery_3s"}
     recovery = promises["recovery_3s"]
     assert recovery["checked"] == 500 * 4 * 2
-    assert recovery["breaches"] <= 2 * recovery["checked"] / 300  # As docs/known-issues.md says.
+    assert recovery["breaches"] <= 2 * recovery["checked"] / 300  # As the README says.
     with the_bug():
         assert recovery["held"]
 
@@ -277,7 +277,7 @@ def test_synced_lasts_as_promised_on_a_crushed_host_with_own_oscillators(tmp_pat
 
 
 def assert_no_overshoot_on_a_crushed_host(folder, seed, known_ns):
-    """`known_ns` is what docs/known-issues.md says. A larger overshoot is a real failure."""
+    """`known_ns` is what the README says. A larger overshoot is a real failure."""
     report = report_of_a_crushed_host(folder, seed)
     broken = {name for name, judged in report["promises"].items() if not judged["held"]}
     assert broken <= {"recovery_3s", "no_overshoot"} and not report["failures"]
@@ -299,7 +299,7 @@ def test_a_clock_keeps_to_the_side_that_an_exchange_of_a_held_up_round_proved(tm
 @known_bug("stalled-crowd-enters-late")
 def test_guests_that_seldom_meet_the_daemon_are_synced_within_3_s(tmp_path):
     recovery = promises_of_crowded_hosts(tmp_path)["recovery_3s"]
-    assert recovery["breaches"] <= recovery["checked"] / 30  # As docs/known-issues.md says.
+    assert recovery["breaches"] <= recovery["checked"] / 30  # As the README says.
     with the_bug():
         assert recovery["held"]
 
