@@ -7,7 +7,8 @@
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
 //   epoch ID LAST_BEFORE FIRST_AFTER
-//   overlooked LAST_BEFORE CALLED             a wait trusted its clock, though a disruption had come since
+//   overlooked LAST_BEFORE CALLED LATE_UNTIL  a wait trusted its clock, though a disruption had come since.
+//                                             The last is its return, or 0 unless it was LATE with a bound
 //   undisturbed FIRST LAST                    bounded readings of one handle, with no disruption between
 //   stood FIRST LAST                          readings that all had one time, for over 100 ms
 //   error NS COUNT                            true error while SYNCED, at the far end of narrow brackets
@@ -197,18 +198,15 @@ class Inspector {
 
   void check_wait(const Record& wait, const Reading& woke) {
     waits_.check(woke.after, wait_is_right(wait, woke) ? 0 : 1);
-    if (disrupted(woke) && wait[kResult] != COTIME_UNTRUSTED)
-      std::cout << "overlooked " << last_.before << ' ' << woke.before << '\n';
+    if (!disrupted(woke) || wait[kResult] == COTIME_UNTRUSTED) return;
+    const Ns late_until = wait[kResult] == COTIME_LATE && woke.bounded() ? woke.after : 0;
+    std::cout << "overlooked " << last_.before << ' ' << woke.before << ' ' << late_until << '\n';
   }
 
   [[nodiscard]] bool wait_is_right(const Record& wait, const Reading& woke) const {
     const Ns late = woke.time - wait[kDeadline];
     if (!woke.set() || woke.error > wait[kMaxError]) return wait[kResult] == COTIME_UNTRUSTED;
-    // A disruption may fall between the reading before the call and the call itself. The wait then starts
-    // unbounded, so it is UNTRUSTED all the same, unless the thread was held up there until the recovery.
-    const bool held_up = woke.before - last_.before > 1'000'000;
-    if (disrupted(woke) && (!held_up || wait[kResult] == COTIME_UNTRUSTED))
-      return wait[kResult] == COTIME_UNTRUSTED;
+    if (disrupted(woke) && wait[kResult] == COTIME_UNTRUSTED) return true;  // Else it is `overlooked`.
     if (!woke.bounded() && wait[kResult] == COTIME_UNTRUSTED) return true;  // It may stand at a marker.
     return late >= 0 && wait[kResult] == (late <= wait[kTolerance] ? COTIME_ON_TIME : COTIME_LATE);
   }

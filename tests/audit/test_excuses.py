@@ -6,7 +6,8 @@ import pytest
 
 import made_up
 import verdict
-from made_up import HOLDOVER, MS, PRIVATE, START_NS, SYNCED, event, opening, reading, unbounded, unset
+from made_up import (HOLDOVER, MS, PRIVATE, START_NS, SYNCED, UNBOUNDED, event, opening, reading, unbounded,
+                     unset)
 from records import TICK, WAIT
 from rig import PREFIX
 
@@ -237,6 +238,21 @@ def test_a_region_that_is_recreated_excuses_nothing_before_that(judge):
 def test_a_wait_may_miss_only_a_disruption_that_was_over_before_the_call(judge, marked_at, called_at, caught):
     wait = reading(called_at, kind=WAIT, disruptions=1, max_error=1000, result=1)
     assert ("waits" in judge([event("mark", marked_at)], {"actuator": [reading(5), wait]})) == caught
+
+
+@pytest.mark.parametrize("fault, fields, caught", [
+    (event("pause", 5.0002, 7.2), {}, False),
+    (event("mark", 5.0002), {}, True),
+    (event("pause", 7.3, 9.5), {}, True),
+    (event("pause", 5.0002, 7.2), {"width": 30 * MS}, True),
+    (event("pause", 5.0002, 7.2), {"result": 0, "tolerance": 10_000 * MS}, True),
+    (event("pause", 5.0002, 7.2), {"status": HOLDOVER, "error": UNBOUNDED, "max_error": UNBOUNDED}, True),
+])
+def test_a_wait_that_a_pause_has_stopped_as_it_began_may_be_late(judge, fault, fields, caught):
+    usual = {"kind": WAIT, "disruptions": 1, "max_error": 1000, "result": 1, "width": 2210 * MS,
+             "deadline": reading(5.005)["before"]} | fields
+    wait = reading(5.0001, usual["width"], **usual)
+    assert ("waits" in judge([fault], {"actuator": [reading(5), wait]})) == caught
 
 
 @pytest.mark.parametrize("back_at, caught", [(3.9, True), (4.1, False)])

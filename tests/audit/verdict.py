@@ -194,9 +194,17 @@ class GuestChecks:
                 bounded = [(thread, span) for thread, span in self.bounded if span.touches(at, until)]
                 self.check("alarm_holds", not bounded, at, f"a bound while the alarm was held: {bounded[:1]}")
 
-    def take_overlooked(self, last_before, called):
-        before_call = any(span.touches(last_before - SLACK, called) for span in self.timeline.disruptions)
-        self.check("waits", before_call, called, f"{self.thread}: a disruption during the wait was trusted")
+    def take_overlooked(self, last_before, called, late_until):
+        """A wait counts disruptions from its own first reading. If one comes before that, the wait starts
+        unbounded and is UNTRUSTED all the same, unless the thread is held up there until the recovery."""
+        before_call = called - last_before > 0.001 and any(
+            span.touches(last_before - SLACK, called) for span in self.timeline.disruptions)
+        # The recorder cannot see on which side of that reading a pause has stopped it.
+        in_call = any(
+            span.touches(called - SLACK, late_until) and late_until - called > (span.until - span.at) / 2
+            for span in self.timeline.spans("pause"))
+        self.check("waits", before_call or in_call, called,
+                   f"{self.thread}: a disruption during the wait was trusted")
 
     def take_stand(self, at, until):
         timeline = self.timeline
