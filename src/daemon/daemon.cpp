@@ -29,6 +29,7 @@
 #include "daemon/serve/startup_boost.h"
 #include "daemon/service.h"
 #include "daemon/standby/briefer.h"
+#include "daemon/tick_relief.h"
 #include "monitor/shortfalls.h"
 #include "monitor/trouble.h"
 #include "protocol/regions/ownership.h"
@@ -51,6 +52,10 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
   services.push_back(start_event_log(context));
   services.push_back(start_metrics(context));
   return services;
+}
+
+void tell_each(const std::vector<std::unique_ptr<Service>>& services, void (Service::*news)()) {
+  for (const auto& service : services) std::invoke(news, *service);
 }
 
 // Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
@@ -76,14 +81,17 @@ void announce(const PortTable& port_table, records::HostInfo info, HostTime now,
 }
 
 // True if the guests may have changed. Those already admitted are served on, whatever happens to the folder.
-bool follow_folder(RegionFolder& folder, Responders& responders, monitor::Trouble& trouble) {
+bool follow_folder(RegionFolder& folder, monitor::Trouble& trouble) {
   // A refresh that failed may have done a part of its work.
   bool changed = trouble.stands();
-  const auto refresh = [&] {
-    changed |= folder.refresh();
-    if (changed) responders.adopt(folder.port_table());
-  };
-  return trouble.attempt(refresh) && changed;
+  return trouble.attempt([&] { changed |= folder.refresh(); }) && changed;
+}
+
+// Whether a voided region has really gone can only be learned from the folder.
+PortTable without_voided(PortTable port_table) {
+  std::erase_if(port_table.members,
+                [](const Member& member) { return member.region().host_status.signal().voided(); });
+  return port_table;
 }
 
 // If the lock is deleted while this daemon is held up, another can start.
@@ -171,39 +179,52 @@ void run_daemon(const Options& options) {
   const auto period = [&info, longest = platform::supervisor_period().value_or(kTickPeriod)] {
     return std::min(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod, longest);
   };
+  // It visits every region, and looks for nothing in the folder unless a notice of a suspend may have come.
+  const auto tick = [&](const PortTable& port_table, bool notice_may_have_come) {
+    const bool alive = responders.supervise();
+    const ReferenceState state = responders.report().reference;
+    if (info.reference != state) log_reference(state);
+    info.reference = state;
+    reference_monitor.hear(*answers);
+    reference_monitor.poll(info, port_table, !notice_may_have_come);
+    memory_lock.renew();
+    monitor::log_shortfalls();
+    info.shortfalls = shortfall_bits();
+    info.demand = demand_of(port_table, reference.now());
+    ++info.serial;
+    announce(port_table, info, reference.now(), &loaded);
+    ++reference.news().polls;
+    if (alive) platform::send_sign_of_life();
+  };
+  TickRelief relief(period(), [&] { tick(without_voided(*responders.port_table()), false); });
   for (Nanos due = read_clock(CLOCK_MONOTONIC) + period();
        !reference_monitor.wait(stop, due, folder.changes());) {
     const std::uint64_t admissions = folder.admissions();
-    if (follow_folder(folder, responders, folder_trouble)) {
-      briefer.follow(folder);
-      for (const auto& service : services) service->guests_changed();
-    }
-    if (folder_trouble.stands()) require_no_rival(options.regions);
-    orphans.follow(views_of(*responders.port_table()), folder.refused(), folder.stranded());
-    // A tick visits every region, which a guest that comes or goes need not wait for, nor cause.
+    bool changed = false;
+    relief.cover([&] { changed = follow_folder(folder, folder_trouble); });
+    if (changed) responders.adopt(folder.port_table());
+    relief.cover([&] {
+      if (changed) {
+        briefer.follow(folder);
+        tell_each(services, &Service::guests_changed);
+      }
+      if (folder_trouble.stands()) require_no_rival(options.regions);
+      orphans.follow(views_of(*responders.port_table()), folder.refused(), folder.stranded());
+    });
+    // A guest that comes or goes need not wait for a tick, nor cause one.
     if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !reference_monitor.stirred()) {
       reference_monitor.tell_newcomers(responders.port_table()->admitted_after(admissions));
       announce(*responders.port_table(), info, reference.now(), &loaded, admissions);
       continue;
     }
     static_cast<void>(isolated.leave());  // A rewritten cpuset resets every thread's cores.
-    const bool alive = responders.supervise();
-    const ReferenceState state = responders.report().reference;
-    if (info.reference != state) log_reference(state);
-    info.reference = state;
-    reference_monitor.hear(*answers);
-    reference_monitor.poll(info, *responders.port_table(), folder.only_guests_changed());
-    briefer.tick();
-    folder.note_reference(info.timescale, reference.code());
-    for (const auto& service : services) service->tick();
-    memory_lock.renew();
-    monitor::log_shortfalls();
-    info.shortfalls = shortfall_bits();
-    info.demand = demand_of(*responders.port_table(), reference.now());
-    ++info.serial;
-    announce(*responders.port_table(), info, reference.now(), &loaded);
-    ++reference.news().polls;
-    if (alive) platform::send_sign_of_life();
+    tick(*responders.port_table(), folder.notice_may_have_come());
+    relief.note_tick();
+    relief.cover([&] {
+      briefer.tick();
+      folder.note_reference(reference.timescale(), reference.code());
+      tell_each(services, &Service::tick);
+    });
     due = read_clock(CLOCK_MONOTONIC) + period();
   }
 }

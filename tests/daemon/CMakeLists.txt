@@ -28,6 +28,7 @@ cotime_pytest(guests_without_regions live WAITS PARTS 4)
 cotime_pytest(moved_regions system WAITS)
 cotime_pytest(lesser_users "live;long" WAITS PARTS 2)
 cotime_pytest(standby live WAITS PARTS 2)
+cotime_test_module(locked-folder locked_folder.cpp)
 cotime_pytest(hung_responder long PROCESSORS 2 WAITS)
 
 add_subdirectory(utc)

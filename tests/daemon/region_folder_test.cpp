@@ -6,7 +6,9 @@
 
 #include <fstream>
 
+#include "daemon/reference/sleep_hook.h"
 #include "protocol/regions/regions.h"
+#include "protocol/transport/identity.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::host {
@@ -52,26 +54,69 @@ TEST_F(Admission, AGuestThatCameAndWentBetweenTwoLooksIsNeitherServedNorRefused)
   EXPECT_THAT(folder_.refused(), IsEmpty());
 }
 
-TEST(Restart, GuestsKeepThePortsThatTheyWereTold) {
-  const ScratchFolder scratch;
-  const fs::path regions = scratch.path() / "regions";
-  regions::create_folder(regions);
-  const auto boot = [&](const std::string& name, std::uint64_t told) {
-    const fs::path path = regions::guest_path(regions, name);
+// The search for a missing name waits for every guest that is joining.
+TEST_F(Admission, OnlyAnEventThatNamesItCausesALookForTheNoticeOfASuspend) {
+  regions::AllowList(regions_).create<transport::GuestRegion>(region("lathe"));
+  std::ofstream(regions::daemon_lock_path(regions_), std::ios::app).put('\1');
+  EXPECT_THAT(served(), ElementsAre("press", "lathe"));
+  EXPECT_TRUE(folder_.only_guests_changed());
+  std::ofstream(regions_ / "other").put('x');
+  folder_.refresh();
+  EXPECT_FALSE(folder_.notice_may_have_come());
+  std::ofstream(suspend_notice(regions_)).put('x');
+  folder_.refresh();
+  EXPECT_TRUE(folder_.notice_may_have_come());
+}
+
+class Restart : public testing::Test {
+ protected:
+  // `told_as` is the guest that the last daemon took the region for.
+  void boot(const std::string& name, std::uint64_t port, const std::string& told_as = "") const {
+    const fs::path path = regions::guest_path(regions_, name);
     regions::create_region<transport::GuestRegion>(path);
     const auto region = regions::map_unchecked<transport::GuestRegion>(path, platform::Access::kWrite);
-    region.as<transport::GuestRegion>().host.write({.port = told});
-  };
+    region.as<transport::GuestRegion>().host.write(
+        {.guest_id = transport::identity_of(told_as.empty() ? name : told_as), .port = port});
+  }
+
+  ScratchFolder scratch_;
+  fs::path regions_ = scratch_.path() / "regions";
+  platform::FaultPoints faults_;
+};
+
+TEST_F(Restart, GuestsKeepThePortsThatTheyWereTold) {
+  boot("a-copy", 7, "b-kept");
   boot("a-new", 0);
   boot("b-kept", 7);
   boot("c-kept", 1);
   boot("d-taken", 7);
   boot("e-wild", kMaxGuests + 1);
-  platform::FaultPoints faults;
-  const RegionFolder folder{regions, faults};
+  const RegionFolder folder{regions_, faults_};
   std::vector<int> ports;
   for (const Member& member : folder.port_table().members) ports.push_back(member.port);
-  EXPECT_THAT(ports, ElementsAre(2, 7, 1, 3, 4));
+  EXPECT_THAT(ports, ElementsAre(2, 3, 7, 1, 4, 5));
+}
+
+TEST_F(Restart, OfAFullHostKeepsTheGuestsThatWereServed) {
+  boot("a-copy", 1, "press");
+  boot("b-refused", 0);
+  boot("press", 1);
+  boot("welder", 2);
+  const RegionFolder folder{regions_, faults_, {}, 2};
+  EXPECT_THAT(folder.refused(), ElementsAre("a-copy", "b-refused"));
+}
+
+// Each try takes a serial, and looks at every member for a free place.
+TEST_F(Restart, OfAFullHostTriesOnlyOneOfTheRefusedInEachPass) {
+  for (int guest = 0; guest < 12; ++guest) boot("guest" + std::to_string(guest), 0);
+  RegionFolder folder{regions_, faults_, {}, 2};
+  const std::uint64_t before = folder.admissions();
+  folder.refresh();
+  EXPECT_EQ(folder.admissions(), before + 1);
+  EXPECT_EQ(folder.refused().size(), 10U);
+  fs::remove(regions::guest_path(regions_, "guest0"));
+  folder.refresh();
+  EXPECT_EQ(folder.refused().size(), 9U);
 }
 
 TEST_F(Admission, ARegionThatWasReplacedIsAdmittedAnew) {

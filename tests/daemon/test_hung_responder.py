@@ -7,7 +7,7 @@ import socket
 import time
 
 from prerequisites import require
-from rig import responders_of, wait_for
+from rig import PREFIX, responders_of, wait_for
 
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
@@ -68,3 +68,23 @@ def test_signs_of_life_go_on_while_a_region_keeps_changing(plant):
             os.truncate(region, region.stat().st_size)
             with contextlib.suppress(TimeoutError):
                 signs += supervisor.recv(64) == b"WATCHDOG=1"
+
+
+def test_signs_of_life_go_on_while_the_main_thread_waits_for_the_folders_lock(plant):
+    lock = plant.folder / "locked"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as supervisor:
+        supervisor.bind(str(plant.folder / "notify"))
+        plant.start_daemon(env={**os.environ, "NOTIFY_SOCKET": str(plant.folder / "notify"),
+                                "LD_PRELOAD": str(PREFIX / "tests/locked-folder.so"),
+                                "LOCKED_FOLDER": str(plant.regions), "LOCKED_WHILE": str(lock)})
+        supervisor.settimeout(20)
+        wait_for(lambda: supervisor.recv(64) == b"WATCHDOG=1", 20, "sign of life")
+        lock.touch()
+        try:
+            (plant.regions / "guest-brief").symlink_to("nowhere")
+            (plant.regions / "guest-brief").unlink()
+            wait_for(lambda: lock.stat().st_size > 0, 20, "wait for the lock")
+            for _ in range(16):  # More than the socket can have held.
+                assert supervisor.recv(64) == b"WATCHDOG=1"
+        finally:
+            lock.unlink()

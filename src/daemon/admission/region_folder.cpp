@@ -12,6 +12,7 @@
 #include "common/base/errors.h"
 #include "common/platform/file_facts.h"
 #include "common/platform/lost_pages.h"
+#include "daemon/reference/sleep_hook.h"
 #include "protocol/regions/inquiry.h"
 #include "protocol/regions/ownership.h"
 #include "protocol/regions/regions.h"
@@ -28,6 +29,12 @@ using regions::AllowList;
 using transport::GuestRegion;
 using transport::RingRegion;
 
+// A copy of another guest's region has that guest's announcement.
+bool has_own_port(const GuestRegion& region, std::uint64_t guest_id) {
+  const auto told = region.host.read();
+  return told && told->port != 0 && told->guest_id == guest_id;
+}
+
 }  // namespace
 
 platform::Descriptor RegionFolder::new_watch() {
@@ -35,8 +42,8 @@ platform::Descriptor RegionFolder::new_watch() {
 }
 
 RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults,
-                           platform::Descriptor watch)
-    : folder_(std::move(folder)), faults_(faults), watch_(std::move(watch)) {
+                           platform::Descriptor watch, std::size_t places)
+    : folder_(std::move(folder)), faults_(faults), watch_(std::move(watch)), places_(places) {
   despite_lost_files([this] {
     own();
     open_ring();
@@ -51,7 +58,7 @@ void RegionFolder::deal_ports() {
   std::bitset<kMaxGuests + 1> taken{1};
   for (Member& member : port_table_.members) {
     const std::uint64_t earlier = member.region().host.read().value_or(records::HostInfo{}).port;
-    if (earlier > kMaxGuests || taken[earlier]) continue;
+    if (!has_own_port(member.region(), member.guest_id) || earlier > kMaxGuests || taken[earlier]) continue;
     member.port = static_cast<std::uint16_t>(earlier);
     taken.set(earlier);
   }
@@ -126,8 +133,10 @@ RegionFolder::Changes RegionFolder::drain_changes() const {
       if (entry.starts_with(regions::kInquiryPrefix) && (event->mask & IN_CREATE) != 0)
         changes.inquiries.emplace(entry.substr(regions::kInquiryPrefix.size()));
       if (!entry.starts_with(regions::kGuestPrefix)) {
-        // The first is the kernel's name for a draft that has none yet.
-        changes.others |= !entry.starts_with('#') && !entry.starts_with(regions::kInquiryPrefix);
+        // The first is the kernel's name for a draft that has none yet. Each newcomer writes to the record.
+        changes.others |= !entry.starts_with('#') && !entry.starts_with(regions::kInquiryPrefix) &&
+                          entry != regions::daemon_lock_path({}).native();
+        changes.notice |= entry == suspend_notice({}).native();
         continue;
       }
       const std::string_view guest = entry.substr(regions::kGuestPrefix.size());
@@ -158,6 +167,9 @@ bool RegionFolder::follow(Changes changes) {
   if (!disowned) follows_a_lost_record_ = allow_list_->follows_a_lost_record();
   changes.everything |= incomplete_ || lost_pages || disowned;
   only_guests_changed_ = !changes.everything && !changes.others;
+  std::error_code absent;
+  notice_may_have_come_ = changes.notice || (changes.everything && exists(suspend_notice(folder_), absent));
+  changes.guests.merge(refused());
   if (only_guests_changed_ && changes.guests.empty()) return false;
   incomplete_ = true;
   if (disowned) own();
@@ -183,8 +195,8 @@ bool RegionFolder::follow(Changes changes) {
   }
   std::erase_if(refusals_, [&](const auto& refusal) { return !newcomers.contains(refusal.first); });
   for (const Member& member : port_table_.members) newcomers.erase(member.name);
-  for (const std::string& name : newcomers) changed |= try_to_admit(name);
-  incomplete_ = !refusals_.empty() || ring_refusal_.stands() || !watched_;
+  changed |= admit_all(newcomers);
+  incomplete_ = ring_refusal_.stands() || !watched_;
   return changed;
 }
 
@@ -208,13 +220,33 @@ bool RegionFolder::has_left(const Member& member) {
 }
 
 // One guest's bad region must not stop the service of the others, so it is logged and left alone.
-bool RegionFolder::try_to_admit(const std::string& name) {
-  const bool admitted = refusals_[name].attempt([&] { admit(name); }, "guest " + name + " is not served: ");
-  if (admitted) refusals_.erase(name);
-  return admitted;
+// Once a search for a free place has failed, the rest are refused unseen.
+bool RegionFolder::admit_all(const std::set<std::string>& newcomers) {
+  std::vector<std::string> names{newcomers.begin(), newcomers.end()};
+  if (starting_ && names.size() > places_)
+    std::ranges::stable_partition(names, [this](const std::string& name) { return was_served(name); });
+  is_full_ = false;
+  bool changed = false;
+  for (const std::string& name : names) {
+    if (!refusals_[name].attempt([&] { admit(name); }, "guest " + name + " is not served: ")) continue;
+    refusals_.erase(name);
+    changed = true;
+  }
+  return changed;
+}
+
+bool RegionFolder::was_served(const std::string& name) const try {
+  const Mapping file = regions::map_unchecked<GuestRegion>(regions::guest_path(folder_, name), Access::kRead);
+  return has_own_port(file.as<GuestRegion>(), transport::identity_of(name));
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 void RegionFolder::admit(const std::string& name) {
+  const auto refuse_if_full = [this] {
+    if (is_full_) throw BadInput("a daemon serves at most " + std::to_string(places_) + " guests");
+  };
+  refuse_if_full();
   const auto path = regions::guest_path(folder_, name);
   platform::Descriptor file = regions::open_entry(path, Access::kWrite);
   regions::label_carrier(file);
@@ -224,9 +256,9 @@ void RegionFolder::admit(const std::string& name) {
                 .mapping = std::make_shared<const Mapping>(file, path, Access::kWrite, sizeof(GuestRegion),
                                                            regions::region_offset(platform::facts_of(file)))};
   allow_list_->accept<GuestRegion>(*member.mapping);
-  if (port_table_.members.size() == kMaxGuests) reclaim_a_port();
-  if (port_table_.members.size() == kMaxGuests)
-    throw BadInput("a daemon serves at most " + std::to_string(kMaxGuests) + " guests");
+  if (port_table_.members.size() == places_) reclaim_a_port();
+  is_full_ = port_table_.members.size() == places_;
+  refuse_if_full();
   // A start logs no guest: each line starts a thread, which would double the time that a restart takes.
   if (!starting_) {
     member.port = free_port();

@@ -23,7 +23,8 @@ class RegionFolder {
   [[nodiscard]] static platform::Descriptor new_watch();  // Closed if the kernel refuses.
 
   // Throws if another daemon owns the folder, or its ring is bad.
-  RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults, platform::Descriptor watch = {});
+  RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults, platform::Descriptor watch = {},
+               std::size_t places = kMaxGuests);
 
   // Readable when the folder has changed.
   [[nodiscard]] int changes() const { return watch_.get(); }
@@ -44,6 +45,9 @@ class RegionFolder {
   // Whether the last refresh found no change but to guests' entries.
   [[nodiscard]] bool only_guests_changed() const { return only_guests_changed_; }
 
+  // False if no notice of a suspend has come between the last two refreshes.
+  [[nodiscard]] bool notice_may_have_come() const { return notice_may_have_come_; }
+
   // The guests that have an entry in the folder, and are not served.
   [[nodiscard]] std::set<std::string> refused() const;
   // The guests that have no entry, but still map a region that was deleted.
@@ -52,6 +56,7 @@ class RegionFolder {
  private:
   struct Changes {
     bool others = false;      // Entries that are no guest's.
+    bool notice = false;      // Among them, that of a suspend.
     bool everything = false;  // Any entry may have changed.
     std::set<std::string> guests;
     std::set<std::string> inquiries;
@@ -65,7 +70,8 @@ class RegionFolder {
   [[nodiscard]] Changes drain_changes() const;
   [[nodiscard]] bool follow(Changes changes);
   [[nodiscard]] bool has_left(const Member& member);
-  [[nodiscard]] bool try_to_admit(const std::string& name);
+  [[nodiscard]] bool admit_all(const std::set<std::string>& newcomers);
+  [[nodiscard]] bool was_served(const std::string& name) const;
   void admit(const std::string& name);
   void reclaim_a_port();
   [[nodiscard]] std::uint16_t free_port() const;
@@ -74,6 +80,7 @@ class RegionFolder {
   std::filesystem::path folder_;
   platform::FaultPoints& faults_;
   platform::Descriptor watch_;
+  std::size_t places_;
   bool watched_ = false;  // Otherwise the folder is listed at each refresh.
   monitor::Trouble watch_refusal_;
   platform::Descriptor lock_;
@@ -89,6 +96,8 @@ class RegionFolder {
   bool incomplete_ = true;
   bool follows_a_lost_record_ = false;  // When the record was last whole.
   bool only_guests_changed_ = false;
+  bool notice_may_have_come_ = true;
+  bool is_full_ = false;  // No place could be freed in this refresh.
 };
 
 }  // namespace cotime::host

@@ -20,6 +20,7 @@ MainThreadBoost::MainThreadBoost(bool permitted, HostTime now)
 
 // The responder that began the boost may be the very thread that the boost keeps from running.
 void MainThreadBoost::note_pass(HostTime now) {
+  if (::gettid() != thread_) return;
   passed_ = now;
   const HostTime lent_at = boosted_at_;
   if (lent_at != HostTime{} && std::chrono::abs(now - lent_at) >= kLentFor) set(0);

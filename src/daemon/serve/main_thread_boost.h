@@ -18,7 +18,8 @@ class MainThreadBoost {
   // Construct it on the main thread. Unless `permitted`, it does nothing.
   MainThreadBoost(bool permitted, HostTime now);
 
-  // The main thread calls this in each pass of its loop.
+  // The main thread calls this in each pass of its loop. A tick that another thread makes for it does not
+  // count.
   void note_pass(HostTime now);
 
   // The responders call this every few milliseconds. It begins or ends the boost, and never waits.
