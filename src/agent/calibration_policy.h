@@ -47,7 +47,15 @@ class HostSteering {
   void note(const records::HostInfo& host, Time now) {
     share_ = host.steering_ppm * 1e-6;
     doubt_ppb_ = host.steering_doubt_ppm * 1000;
-    if (!is_measured()) return;
+    if (std::exchange(serial_, host.serial) != host.serial) {
+      heard_ = now;
+      ++words_;
+    }
+    // Exchanges go on with a standby, but only a daemon measures the steering.
+    const bool unwatched = host.steering_limit_ppm > 0 && now - heard_ > kLongestSilence;
+    if (unwatched) words_ = 0;
+    is_current_ = host.steering_limit_ppm == 0 || words_ >= kWordsUntilCurrent;
+    if (doubt_ppb_ > kProvedPpb) return;
     if (!renewed_ || now - *renewed_ >= kLongestLag) {
       const Range present{share_, share_};
       lately_ = renewed_ ? next_ : present;
@@ -55,11 +63,13 @@ class HostSteering {
       renewed_ = now;
     }
     const double latest = share_ + host.steering_lag_ppm * 1e-6;
+    const double unseen = unwatched ? host.steering_limit_ppm * 1e-6 : 0;
     for (Range* const range : {&lately_, &next_})
-      *range = {std::min({range->low, share_, latest}), std::max({range->high, share_, latest})};
+      *range = {std::min({range->low, share_ - unseen, latest}),
+                std::max({range->high, share_ + unseen, latest})};
   }
 
-  [[nodiscard]] bool is_measured() const { return doubt_ppb_ <= kProvedPpb; }
+  [[nodiscard]] bool is_measured() const { return is_current_ && doubt_ppb_ <= kProvedPpb; }
 
   // The guest's estimate follows a change of steering at another pace than the host's. So a stored frequency
   // stays while recent changes can explain the difference.
@@ -83,7 +93,14 @@ class HostSteering {
   };
 
   static constexpr std::chrono::minutes kLongestLag{1};
+  static constexpr std::chrono::milliseconds kLongestSilence{750};  // The daemon writes four times a second.
+  // The first may be an old one, or a mean over the daemon's absence.
+  static constexpr std::int64_t kWordsUntilCurrent = 2;
 
+  std::optional<std::uint64_t> serial_;
+  Time heard_;              // When that last changed.
+  std::int64_t words_ = 0;  // From the daemon, since it was last silent.
+  bool is_current_ = true;
   double share_ = 0;
   double doubt_ppb_ = 0;
   Range lately_;  // The range of `share_` since the renewal before last.

@@ -6,8 +6,8 @@ cotime_library(host cotime_clock cotime_library cotime_events cotime_platform co
                cotime_vm Boost::headers PkgConfig::PROMETHEUS spdlog::spdlog Threads::Threads ZLIB::ZLIB)
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
 target_sources(cotime_host PRIVATE ${sources})
-cotime_unity(cotime_host EXCEPT reference/reference.cpp reference/reference_monitor.cpp serve/responder.cpp
-                                serve/responders.cpp serve/server.cpp utc/system_clock_model.cpp)
+cotime_unity(cotime_host EXCEPT reference/reference.cpp reference/reference_monitor.cpp serve/duty.cpp serve/publisher.cpp
+                                serve/responder.cpp serve/responders.cpp serve/server.cpp utc/system_clock_model.cpp)
 
 add_executable(cotime-host main.cpp)
 target_link_libraries(cotime-host PRIVATE cotime_host cotime_config)

@@ -2,7 +2,6 @@
 
 #include <sched.h>
 
-#include "common/base/kernel_clocks.h"
 #include "common/platform/run_delay.h"
 #include "common/platform/scheduling.h"
 #include "daemon/serve/cadence.h"
@@ -21,9 +20,6 @@ constexpr Nanos kStandBy{250'000};
 
 constexpr int kLatencySmoothing = 16;
 
-// Publishing to so many takes a few microseconds.
-constexpr int kPortsBetweenChecks = 16;
-
 // An idle core wakes sooner.
 constexpr Nanos kKeptWaiting{200'000};
 
@@ -40,9 +36,6 @@ constexpr Nanos kUnservedTooLong = 2 * kTick;
 // Calls reach a guest far sooner, unless no responder has its core.
 constexpr Nanos kOutOfReach = 2 * rounds::kRest;
 
-// The last word of a guest that is paused or dead says nothing of the present.
-constexpr Nanos kWordLasts = std::chrono::milliseconds{200};
-
 // A responder then tries normal priority again. Each waits a quarter longer than the one before, so that
 // they do not all try at once.
 constexpr Nanos kRaisedFor = std::chrono::seconds{2};
@@ -50,17 +43,7 @@ constexpr Nanos kRaisedFor = std::chrono::seconds{2};
 // Guests miss a round when the calls end, if they were still needed.
 constexpr Nanos kCallsLast = std::chrono::seconds{5};
 
-// The reference may have stepped back, so time passes in either direction.
-bool due(HostTime now, HostTime last, Nanos period) { return std::chrono::abs(now - last) >= period; }
-
 }  // namespace
-
-// A guest's times are only compared, since they may be anything.
-bool goes_unserved(const transport::GuestRegion& region, HostTime now, Nanos time) {
-  const std::int64_t since = region.unserved_since_ns.load(std::memory_order_relaxed);
-  return since != 0 && since <= ns(now - time) &&
-         region.next_round_ns.load(std::memory_order_relaxed) > ns(now - kWordLasts);
-}
 
 Responder::Responder(ResponderGroup& group, std::size_t number, int priority,
                      std::shared_ptr<const PortTable> port_table, platform::FaultPoints& faults)
@@ -69,8 +52,8 @@ Responder::Responder(ResponderGroup& group, std::size_t number, int priority,
       port_tables_(std::move(port_table)),
       watch_(group.options, group.reference, faults, group.standing),
       // Only a steered reference can step while this thread runs.
-      server_(group.reference, group.standing, faults, group.taken, number + (is_standby() ? kResponders : 0),
-              group.reference.steered() ? &watch_ : nullptr),
+      server_(group.reference, group.standing, faults, group.taken,
+              number + (group.is_standby() ? kResponders : 0), group.reference.steered() ? &watch_ : nullptr),
       priority_(priority),
       boost_(group.slots[number].boost) {}
 
@@ -117,8 +100,8 @@ void Responder::run(const std::stop_token& stop) {
 // A priority helps only if another task is in the way, and is worth its cost only if a guest suffers.
 void Responder::heed(HostTime now, const Wait& wait) {
   latency_ += (std::min(wait.late, kTick) - latency_) / kLatencySmoothing;
-  if (!on_duty_) boost_.fall();
-  if (priority_ == 0 || !on_duty_) return;
+  if (!duty_.serves()) boost_.fall();
+  if (priority_ == 0 || !duty_.serves()) return;
   raised_turns_ = boost_.raised() ? std::min(raised_turns_ + 1, kRecentTurns) : 0;
   if (raised_turns_ > 0) kept_waiting_ += ((wait.any() ? 1 : 0) - kept_waiting_) / raised_turns_;
   bool needed = !due(now, group_.kept_apart, kCallsLast);
@@ -130,7 +113,8 @@ void Responder::heed(HostTime now, const Wait& wait) {
     };
     const bool controllers = boost_.raised() && kept_waiting_ >= kOftenKeptWaiting;
     // After an outage there is no time to wait for a guest's word. A standby leaves none.
-    const bool restarted = !is_standby() && wait.late >= kKeptWaiting && !due(now, started_, kWordLasts);
+    const bool restarted =
+        !group_.is_standby() && wait.late >= kKeptWaiting && !due(now, started_, kWordLasts);
     if (restarted || one_goes_unserved(wait.for_a_task() ? kUnservedTooLong : kOutOfReach)) {
       needed = true;
       if (controllers) group_.kept_apart = now;
@@ -192,7 +176,7 @@ HostTime Responder::attend(const std::stop_token& stop) {
   bool fine = keep_house();
   // Only one listens at a time: a second would slow every crossing, and spend CPU time for nothing.
   bool relieved = !polls && one_listens(kResponders, house_kept_);
-  if (on_duty_ && !relieved) {
+  if (duty_.serves() && !relieved) {
     group_.relief_due = boost_.turn_ends();
     server_.begin_sweep();
     longest_linger_ = expect(house_kept_, true).longest_linger(house_kept_);
@@ -214,43 +198,7 @@ HostTime Responder::attend(const std::stop_token& stop) {
     // A poll of the bookings delays whatever arrives meanwhile, so it takes a small share of the time.
     at_least = polls ? kHousePeriod : Nanos{5000 + 20 * schedule.guests};
   }
-  return next_poll();
-}
-
-// For a responder that may not serve. The threads of an idle standby take turns, so that each wakes in every
-// other tick.
-HostTime Responder::next_poll() const {
-  const HostTime last = std::max(house_kept_, HostTime{});
-  if (on_duty_) return rounds::next_multiple(last, kTick);
-  const int number = static_cast<int>(number_);
-  return rounds::next_multiple(last, 2 * kTick, kTick * (number % 2) + kStandbyPolls * (1 + number / 2));
-}
-
-bool Responder::is_dismissed() const {
-  return is_standby() && group_.duty.terms != group_.reference.news().terms;
-}
-
-void Responder::follow_duty(HostTime now) {
-  const bool was_serving = on_duty_ && !due(now, last_fine_, 2 * kResponders * kTick);
-  if (is_standby()) {
-    const Nanos kept = group_.duty.daemon_kept;
-    const Nanos raw = read_clock(CLOCK_MONOTONIC_RAW);
-    const bool dismissed = is_dismissed();
-    if (!dismissed) group_.duty.standby_ready.store(raw, std::memory_order_relaxed);
-    on_duty_ = !dismissed && std::chrono::abs(raw - kept) > kTick + kDaemonLate;
-  }
-  if (on_duty_ && !was_serving) server_.ports().forget_appointments();
-}
-
-// It stops once another has raised them all, since guests may have new bounds by the time that it goes on.
-void Responder::raise_alarms(ReferenceStanding::Word standing) {
-  const bool blind = records::ReferenceState{standing.alarm_owed} == records::ReferenceState::kUnreadable;
-  const auto raise = blind ? &records::HostStatus::warn_of_blindness : &records::HostStatus::raise_alarm;
-  for (const Port* port : server_.ports().members()) {
-    if (group_.standing.load().alarm_owed == 0) return;
-    (port->region->host_status.*raise)();
-  }
-  group_.standing.alarm_raised(standing);
+  return duty_.next_poll(house_kept_);
 }
 
 // False if nothing may be served.
@@ -262,58 +210,30 @@ bool Responder::keep_house() {
     server_.adopt(port_table);
   }
   heartbeats_.store(heartbeats() + 1, std::memory_order_relaxed);
-  follow_duty(now);
-  if (is_dismissed()) return false;
+  const bool was_serving = duty_.serves() && !due(now, last_fine_, 2 * kResponders * kTick);
+  if (!duty_.follow()) return false;
+  if (duty_.serves() && !was_serving) server_.ports().forget_appointments();
 
   const ReferenceStanding::Word standing = watch_.check();
-  if (standing.alarm_owed != 0) raise_alarms(standing);
+  publisher_.raise_alarms(standing, *port_table_);
   const bool fine = standing.fine() && watch_.settled();
   if (fine) last_fine_ = now;
   const HostTime tick = rounds::next_multiple(now, publishing_period(group_.options.mode == Mode::kPoll));
-  if (!on_duty_) {
+  if (!duty_.serves()) {
     group_.system_clock.stand_by(now);
   } else if (!standing.fine()) {
     group_.system_clock.break_off(*port_table_);
-    note_kept();
-  } else if (fine && group_.published.exchange(tick) != tick) {
-    publish(now, standing);
+    duty_.note_kept();
+  } else if (fine && group_.published.exchange(tick) != tick && publisher_.publish(now, standing)) {
+    group_.sweep_owed = true;
+    group_.system_clock.keep(now, *port_table_);
+    duty_.note_published();
   }
 
   DaemonReport report = server_.report();
   report.time = last_fine_;
   report_.write(report);
-  return fine && on_duty_;
-}
-
-// Readers follow the host's time in stairs, so it must not go back, though this thread may stall anywhere in
-// here while another publishes a later time or raises an alarm. Either makes the swap fail.
-void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
-  std::int64_t last_found = 0;
-  for (const Port* port : server_.ports().members()) {
-    if (port->number % kPortsBetweenChecks == 0) boost_.goes_on(group_.reference.now());
-    records::HostStatus& status = port->region->host_status;
-    const records::Signal signal = status.signal();
-    const std::int64_t before = status.host_time_ns.load();
-    if (group_.standing.load() != vouched) return;
-    // A daemon on another reference may have come, without a way to dismiss the standby. Its alarm takes the
-    // time away, and it names its timescale before it publishes one.
-    if (is_standby() && (before == 0 || status.timescale != group_.reference.timescale())) continue;
-    // A time that has not yet come was written by the guest, unless the reference has just stepped back.
-    if (before >= ns(now) && before <= ns(group_.reference.now())) continue;
-    // A process with other notes cannot tell this one of a step either. It leaves 0, and then a new time.
-    const bool in_doubt = std::exchange(last_found, before) != before || before == 0;
-    if (in_doubt && group_.reference.steered() && watch_.check() != vouched) return;
-    status.swap_time(signal, before, now);
-  }
-  group_.sweep_owed = true;
-  group_.system_clock.keep(now, *port_table_);
-  note_kept();
-  if (is_standby()) ++group_.duty.standby_ticks;
-}
-
-void Responder::note_kept() {
-  if (!is_standby())
-    group_.duty.daemon_kept.store(read_clock(CLOCK_MONOTONIC_RAW), std::memory_order_relaxed);
+  return fine && duty_.serves();
 }
 
 // Serves until there is a lull, or it is time to keep house. False if a responder before this one listens

@@ -1,53 +1,19 @@
 // A timing thread of the daemon or its standby. Any of them may answer any guest, publish the time and check
 // the reference. None waits for another, so one that is preempted, hung or on a guest's own core is made up
 // for by the rest. It does not allocate, lock, log or touch a disk.
-//
-// The standby's responders only check the reference, until the daemon is late. Both processes may then serve
-// at once, which is harmless.
 #pragma once
 
 #include <atomic>
 #include <stop_token>
 
 #include "common/base/handoff.h"
-#include "daemon/options.h"
-#include "daemon/reference/reference_watch.h"
-#include "daemon/serve/main_thread_boost.h"
-#include "daemon/serve/responder_boost.h"
+#include "daemon/serve/duty.h"
+#include "daemon/serve/publisher.h"
+#include "daemon/serve/responder_group.h"
 #include "daemon/serve/server.h"
-#include "daemon/utc/system_clock_watch.h"
 #include "protocol/transport/latest.h"
 
 namespace cotime::host {
-
-// What the responders share.
-struct ResponderGroup {
-  struct alignas(128) Slot {
-    std::atomic<HostTime>
-        listened;                 // Renewed every few microseconds while it listens, so it lapses by itself.
-    std::atomic<HostTime> wakes;  // When it will wake, if it sleeps.
-    std::atomic<int> core;        // The core of its last turn.
-    alignas(64) ResponderBoost boost;
-  };
-
-  const Options& options;
-  const Reference& reference;
-  SystemClockWatch system_clock;
-  MainThreadBoost main_boost;
-  records::Duty& duty = reference.news().notes->duty;
-  ReferenceStanding& standing = duty.standing;
-  RequestClaims taken;
-  std::array<Slot, kResponders> slots;
-  std::atomic<HostTime> published;   // The end of the last tick in which the time was published.
-  std::atomic<HostTime> relief_due;  // When the listener's turn ends, until another undertakes to come then.
-  std::atomic<bool> sweep_owed;      // Every lane must be polled once in each tick.
-  std::atomic<HostTime>
-      kept_apart;  // When a guest last went unserved, and even a raised responder had to wait.
-  std::atomic<HostTime> out_of_reach;  // When a guest last stayed unserved in spite of the calls.
-};
-
-// Whether the guest's rounds have found no responder for at least `time`.
-[[nodiscard]] bool goes_unserved(const transport::GuestRegion& region, HostTime now, Nanos time);
 
 class Responder {
  public:
@@ -73,13 +39,6 @@ class Responder {
   [[nodiscard]] HostTime attend(const std::stop_token& stop);
   void heed(HostTime now, const Wait& wait);
   [[nodiscard]] bool keep_house();
-  [[nodiscard]] bool is_standby() const { return group_.options.role == Role::kStandby; }
-  [[nodiscard]] bool is_dismissed() const;
-  void follow_duty(HostTime now);
-  [[nodiscard]] HostTime next_poll() const;
-  void raise_alarms(ReferenceStanding::Word standing);
-  void note_kept();
-  void publish(HostTime now, ReferenceStanding::Word vouched);
   [[nodiscard]] bool listen(Nanos at_least);
   [[nodiscard]] bool has_finished(HostTime now);
   [[nodiscard]] bool one_listens(std::size_t among_first, HostTime now) const;
@@ -95,11 +54,12 @@ class Responder {
   Server server_;
   int priority_;
   ResponderBoost& boost_;
+  Duty duty_{group_, number_};
+  Publisher publisher_{group_, server_.ports(), watch_, boost_};
   HostTime started_ = group_.reference.now();
   HostTime guests_asked_{};  // When it last checked whether guests go unserved.
   HostTime house_kept_{};
   HostTime last_fine_{};
-  bool on_duty_ = !is_standby();
   Nanos latency_{};          // See rounds::Schedule.
   int raised_turns_ = 0;     // The number of recent turns since it was last boosted.
   double kept_waiting_ = 0;  // The share of those turns for which it waited for its core.

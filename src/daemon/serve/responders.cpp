@@ -29,6 +29,7 @@ Responders::Responders(const Options& options, int priority, const Reference& re
     : priority_(priority),
       group_{options, reference, {options, reference, faults, answers}, {priority_ > 0, reference.now()}},
       earlier_alarms_(group_.standing.alarms() - (group_.standing.load().fine() ? 0 : 1)) {
+  group_.note_list(port_table);
   alarm_unless_evidenced(reference, port_table);
   const auto first = std::make_shared<const PortTable>(port_table);
   const std::size_t count = options.cpu >= 0 ? 1 : kResponders;
@@ -55,6 +56,7 @@ Responders::~Responders() {
 }
 
 void Responders::adopt(const PortTable& port_table) {
+  group_.note_list(port_table);
   const auto next = std::make_shared<const PortTable>(port_table);
   for (const auto& responder : responders_) responder->port_tables().publish(next);
 }

@@ -154,6 +154,8 @@ void TranslationWriter::publish(const PortTable& port_table) {
   const records::Segment& segment = translation.segment;
   const auto snapshot = Snapshot::of(translation);
   for (const Member& member : port_table.members) {
+    if (writer_state_.role == Role::kStandby && member.region().host_status.timescale != segment.timescale)
+      continue;
     transport::TranslationPage& page = member.region().translations;
     auto last = unfinished || answer_.number == 0 ? page.last_published() : std::nullopt;
     if (last && last->segment.timescale != segment.timescale) last.reset();
@@ -181,8 +183,11 @@ bool TranslationWriter::show(transport::TranslationPage& page,
   const auto copy = [&](void* to, const void* from, std::size_t count) {
     return transport::DeadlineStore::copy(to, from, count, version, version_);
   };
+  const bool is_standby = writer_state_.role == Role::kStandby;
   for (int attempt = 0; attempt < kAttempts && version == version_; ++attempt) {
     transport::DeadlineStore::watch();
+    // A daemon that has other notes cannot dismiss the standby, and shares no version with it.
+    if (is_standby && page.has_passed(segment)) return true;
     if (page.publish(snapshot, segment, copy)) return true;
   }
   return version == version_;

@@ -27,10 +27,14 @@ struct Duty {
   std::atomic<std::uint64_t> terms;
   ReferenceStanding standing;
   std::atomic<Nanos> daemon_kept;
-  // The standby writes the rest.
+  // The standby writes these three.
   std::atomic<Nanos> standby_ready;
   std::atomic<std::uint64_t> standby_guests;
   std::atomic<std::uint64_t> standby_ticks;
+  // Each one's digest of its list of guests, which it writes before it serves them. A program of 0.8.0 leaves
+  // 0.
+  std::atomic<std::uint64_t> daemon_list;
+  std::atomic<std::uint64_t> standby_list;
 
   // `read_clock` is called last, since either process may renew its time meanwhile.
   template <class ReadClock>

@@ -76,6 +76,16 @@ class alignas(4096) TranslationPage {
     return copies_[turn_.load(std::memory_order_relaxed) % 2].load().value();
   }
 
+  // True if a writer with another model has begun to leave `segment`, or has gone on to a later one. To
+  // publish it again would pass for a reference that was set back, and take the bound from all of its past.
+  [[nodiscard]] bool has_passed(const records::Segment& segment) const {
+    const auto last = last_published();
+    if (!last || last->segment.timescale != segment.timescale) return false;
+    if (last->segment.from != segment.from) return segment.from < last->segment.until;
+    return open_from_.load(std::memory_order_relaxed) != ns(segment.from) ||
+           host_time(doubtful_until_.load(std::memory_order_relaxed)) > last->segment.unbroken_since;
+  }
+
   // It changes with each publication.
   [[nodiscard]] const std::atomic<std::uint64_t>& turn() const { return turn_; }
 

@@ -11,8 +11,8 @@ cotime_check(standby_stops "model;long" COMMAND $<TARGET_FILE:stops_test>)
 
 # The same histories on a copy of the sources with planted defects. Its functions come first, so the linker takes
 # them in place of the product's.
-set(copied daemon/reference/reference_watch.cpp daemon/reference/shared_state.h daemon/serve/responder.cpp
-           daemon/serve/server.cpp daemon/utc/system_clock_watch.cpp daemon/utc/translation_writer.cpp
+set(copied daemon/reference/reference_watch.cpp daemon/reference/shared_state.h daemon/serve/duty.cpp
+           daemon/serve/publisher.cpp daemon/serve/server.cpp daemon/utc/system_clock_watch.cpp daemon/utc/translation_writer.cpp
            protocol/ptp/exchange.cpp protocol/records/host_status.h)
 set(copy ${CMAKE_CURRENT_BINARY_DIR}/planted)
 list(TRANSFORM copied PREPEND ${PROJECT_SOURCE_DIR}/src/ OUTPUT_VARIABLE originals)

@@ -7,7 +7,8 @@ import sys
 from collections import namedtuple
 from pathlib import Path
 
-RESPONDER = "daemon/serve/responder.cpp"
+DUTY = "daemon/serve/duty.cpp"
+PUBLISHER = "daemon/serve/publisher.cpp"
 WATCH = "daemon/reference/reference_watch.cpp"
 TRANSLATIONS = "daemon/utc/translation_writer.cpp"
 SHARED_STATE = "daemon/reference/shared_state.h"
@@ -20,33 +21,39 @@ OWN_VERSION = "reinterpret_cast<const std::atomic<std::uint64_t>&>(version_)"
 Defect = namedtuple("Defect", "path words defective caught_by promise")
 DEFECTS = {
     "time_without_signal": Defect(
-        RESPONDER, "swap_time(signal,", "swap_time(ON ? records::Signal{status.signal_word} : signal,",
+        PUBLISHER, "swap_time(signal,", "swap_time(ON ? records::Signal{status.signal_word} : signal,",
         "OfADaemonThatGivesTheFirstTime*", "false time"),
     "over_no_time": Defect(
-        RESPONDER, "is_standby() && (before == 0 ||", "is_standby() && ((!ON && before == 0) ||",
+        PUBLISHER, "is_standby() && (before == 0 ||", "is_standby() && ((!ON && before == 0) ||",
         "OfADaemonThatIsChangingTheReference*", "false time"),
     "any_timescale": Defect(
-        RESPONDER, "status.timescale != group_", "!ON && status.timescale != group_",
+        PUBLISHER, "status.timescale != group_", "!ON && status.timescale != group_",
         "OfTheStandbyOutlastARestartOnAnotherReference", "false time"),
     "never_dismissed": Defect(
-        RESPONDER, "group_.duty.terms !=", "!ON && group_.duty.terms !=",
+        DUTY, "group_.duty.terms !=", "!ON && group_.duty.terms !=",
         "OfTheStandbyDoNotOutlastItsDismissal", "served unfit"),
     "trusts_a_later_time": Defect(
-        RESPONDER, "if (in_doubt &&", "if (in_doubt && !(ON && before >= ns(now)) &&",
+        PUBLISHER, "if (in_doubt &&", "if (in_doubt && !(ON && before >= ns(now)) &&",
         "OfTheDaemonHideNoStepOfTheReference", "step back"),
     "trusts_a_new_time": Defect(
-        RESPONDER, "std::exchange(last_found, before) != before",
+        PUBLISHER, "std::exchange(last_found, before) != before",
         "(!ON && std::exchange(last_found, before) != before)",
         "OfTheStandbyOutlastARestartOnTheSameReference", "false time"),
     "trusts_no_time": Defect(
-        RESPONDER, "|| before == 0;", "|| (before == 0 && !ON);",
+        PUBLISHER, "|| before == 0;", "|| (before == 0 && !ON);",
         "OfADaemonWithOtherNotes*", "false time"),
     "one_writer": Defect(
         "daemon/utc/system_clock_watch.cpp", "acquire)) continue;", "acquire)) { if (ON) return; continue; }",
         "OfTheDaemonCostNoStampItsTai", "lost TAI"),
     "only_the_daemon_alarms": Defect(
-        RESPONDER, "if (standing.alarm_owed != 0)", "if (standing.alarm_owed != 0 && !(ON && is_standby()))",
+        PUBLISHER, "if (!standing.owes_alarm(", "if ((ON && is_standby) || !standing.owes_alarm(",
         "InAnAlarmLeaveNoGuestUntold", "no alarm"),
+    "standby_clears_the_daemons_alarm": Defect(
+        PUBLISHER, "(standing, is_standby &&", "(standing, is_standby && !ON &&",
+        "OfAStandbyThatLacksAGuest*", "no alarm"),
+    "standby_writes_over_another_model": Defect(
+        TRANSLATIONS, "if (is_standby &&", "if (is_standby && !ON &&",
+        "OfAStandbyWithOtherNotesTakeTai*", "lost TAI"),
     "standby_ends_a_trouble": Defect(
         WATCH, "if (over)", "if (ON && !word.fine() && after > last_trouble_ + kHoldDown)"
         "standing_.end_trouble(word); else if (over)",
@@ -85,7 +92,7 @@ DEFECTS = {
         "InAnAlarmSpoilNoLaterOne", "kept time lost"),
     "answers_with_no_time": Defect(
         "daemon/serve/server.cpp", "if (is_standby &&", "if (is_standby && !ON &&",
-        "OfAStandbyWithOtherNotes*", "served unfit"),
+        "OfAStandbyWithOtherNotesLetNo*", "served unfit"),
     "any_follow_up_fits": Defect(
         "protocol/ptp/exchange.cpp", "return sync.sequence_id ==",
         "if (ON) return true; return sync.sequence_id ==",

@@ -27,7 +27,7 @@ Host::Process::Process(Role role, const Settings& settings, const std::filesyste
 Host::Host(const Settings& settings, const Witness::Complain& complain)
     : settings_(settings),
       complain_(complain),
-      clocks_(folder_ / "counter", settings.reference == "raw"),
+      clocks_(folder_ / "counter", settings.steering_limit_ppm == 0),
       room_for_notes_(share("notes", 2 * kNotesSize)),
       notes_(room_for_notes_, &room_for_notes_->as<host::DaemonNotes>()) {
   port_table_->ring = share("ring", sizeof(transport::RingRegion));
@@ -152,7 +152,7 @@ void Host::start_daemon(const Settings& settings) {
   daemon.tasks.emplace_back([this, &daemon, raised] {
     poll(daemon);
     if (raised) warn_guests();
-    start_responders(daemon);
+    start_responders(daemon, port_table_);
     for (;; ++daemon.reference.news().polls) {
       Thread::sleep(kSamplePeriod);
       daemon.group->system_clock.tend();
@@ -171,15 +171,18 @@ void Host::poll(Process& daemon) {
 }
 
 // Its main thread never ends the shift, as if it hung. That is the worst case.
-void Host::start_standby() {
+void Host::start_standby(std::size_t guests) {
   if (standby_ != nullptr) kill(Role::kStandby);
   Process& standby = *(standby_ = &begin(Role::kStandby));
-  standby.tasks.emplace_back([this, &standby] {
-    for (start_responders(standby);; standby.group->system_clock.tend()) Thread::sleep(kSamplePeriod);
+  const auto briefed = std::make_shared<host::PortTable>(*port_table_);
+  briefed->members.resize(guests);
+  standby.tasks.emplace_back([this, &standby, briefed] {
+    for (start_responders(standby, briefed);; standby.group->system_clock.tend())
+      Thread::sleep(kSamplePeriod);
   });
 }
 
-void Host::start_responders(Process& process) {
+void Host::start_responders(Process& process, const std::shared_ptr<const host::PortTable>& port_table) {
   const host::Reference& reference = process.reference;
   // NOLINTNEXTLINE(modernize-make-unique): the members of this aggregate cannot be moved.
   process.group.reset(
@@ -187,9 +190,10 @@ void Host::start_responders(Process& process) {
                                reference,
                                {process.options, reference, clocks_, std::make_shared<host::SourceAnswers>()},
                                {false, reference.now()}});
-  alarm_unless_evidenced(reference, *port_table_);
+  process.group->note_list(*port_table);
+  alarm_unless_evidenced(reference, *port_table);
   for (std::size_t number = 0; number < host::kResponders; ++number)
-    process.responders.emplace_back(*process.group, number, 0, port_table_, clocks_);
+    process.responders.emplace_back(*process.group, number, 0, port_table, clocks_);
   for (host::Responder& responder : process.responders)
     process.tasks.emplace_back([&responder] { responder.run({}); }).wakes = clocks_.now();
 }

@@ -44,9 +44,10 @@ class Host {
   void kill(Role role);
 
   void start_daemon(const Settings& settings);
-  void start_standby();  // On the daemon's terms.
-  void warn_guests();    // That takes the host's time away.
-  void delete_notes();   // Only the first call does anything.
+  // On the daemon's terms, and with that many of its guests.
+  void start_standby(std::size_t guests = 2);
+  void warn_guests();   // That takes the host's time away.
+  void delete_notes();  // Only the first call does anything.
   void expect_trouble() const;
   [[nodiscard]] const Settings& settings() const { return settings_; }
 
@@ -81,7 +82,7 @@ class Host {
   [[nodiscard]] bool run_until(Nanos end, const Process* stepped);
   void glance();
   void poll(Process& daemon);
-  void start_responders(Process& process);
+  void start_responders(Process& process, const std::shared_ptr<const host::PortTable>& port_table);
 
   ScratchFolder folder_;
   Settings settings_;

@@ -331,6 +331,41 @@ TEST_F(Stops, OfAStandbyWithOtherNotesLetNoExchangeFollowTheDaemonsAlarm) {
                     }}});
 }
 
+// Both processes then write the pages, each from a model of its own. With a limit, a segment is long.
+void lose_notes_beside_a_standby(Host& host) {
+  host.run_for(100ms);
+  leave_to_standby(host);
+  tell_guests(host, &Witness::expect_tai_of_the_past);
+  host.delete_notes();
+  host.start_daemon(host.settings());
+}
+
+TEST_F(Stops, OfAStandbyWithOtherNotesTakeTaiFromNoEarlierStamp) {
+  lose_notes_beside_a_standby(boot({"raw", 10}));
+  from_each_place(Role::kStandby, 2 * kTick, {pause(Role::kStandby, kTick)});
+}
+
+TEST_F(Stops, OfADaemonWithNewNotesTakeTaiFromNoEarlierStamp) {
+  lose_notes_beside_a_standby(boot({"raw", 10}));
+  from_each_place(Role::kDaemon, 2 * kTick, {pause(Role::kDaemon, kTick)});
+}
+
+// The standby finds the step first.
+TEST_F(Stops, OfAStandbyThatLacksAGuestKeepNoAlarmFromIt) {
+  Host& host = boot(kTai);
+  host.start_standby(1);
+  host.run_for(2 * kTick);
+  host.stop(Role::kDaemon);
+  host.clocks().step(5ms);
+  from_each_place(Role::kStandby, 2 * kTick, {{"the daemon goes on", [](Host& later) {
+                                                 swap_over(later, Role::kStandby);
+                                                 later.run_for(kTick);
+                                                 tell_guests(later, &Witness::expect_alarm);
+                                                 later.go_on(Role::kStandby);
+                                                 later.recover();
+                                               }}});
+}
+
 TEST_F(Stops, OfADaemonThatStartsWithNoEvidenceHideNoStepOfTheReference) {
   Host& host = boot(kTai);
   host.kill(Role::kStandby);

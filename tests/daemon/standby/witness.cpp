@@ -102,7 +102,7 @@ void Witness::check_stamps() {
     const bool bounded =
         translator.from_reference({ns(stamp.reading), 0, COTIME_SYNCED, 0, stamp.timescale}, tai) == 0 &&
         tai.error_ns != COTIME_UNBOUNDED;
-    if (!bounded && stamp.at >= tai_since_) complain_("lost TAI");
+    if (!bounded && stamp.at >= tai_since_ && stamp.at < tai_until_) complain_("lost TAI");
     const bool excused =
         harmed && !step_was_shown_ && stamp.at >= *harmed && stamp.at - *harmed <= records::kLongestUnwatched;
     if (bounded && !excused && std::abs(tai.time_ns - ns(stamp.tai)) > tai.error_ns) complain_("false TAI");

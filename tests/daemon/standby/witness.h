@@ -30,6 +30,11 @@ class Witness {
   void expect_silence() { silent_ = true; }
   // Each stamp must have a bound on TAI, at once and in hindsight, from the last look but one.
   void expect_tai() { tai_since_ = clocks_.now() - records::kLongestUnwatched; }
+  // Only the stamps from before that look must keep theirs.
+  void expect_tai_of_the_past() {
+    tai_since_ = {};
+    tai_until_ = clocks_.now() - records::kLongestUnwatched;
+  }
 
   // Whether it has had the host's time, a translation and an exchange after that moment.
   [[nodiscard]] bool is_served_since(Nanos time) const;
@@ -78,6 +83,7 @@ class Witness {
   std::uint64_t turn_ = 0;
   Nanos last_translation_{};
   Nanos tai_since_ = Nanos::max();
+  Nanos tai_until_ = Nanos::max();
   bool step_was_shown_ = false;
 
   std::optional<Request> request_;

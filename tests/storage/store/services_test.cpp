@@ -391,5 +391,32 @@ TEST(HostSteering, KeepsAStoredFrequencyOnlyWhileItsChangesExplainTheDifference)
   EXPECT_NEAR(stores(15, 61, -14'900), 100, 1);
 }
 
+// The guest's estimate follows the slew through the standby, which measures no steering.
+TEST(HostSteering, TakesNoSlewInTheDaemonsAbsenceForTheGuestsFrequency) {
+  guest::HostSteering steering;
+  std::chrono::steady_clock::time_point now;
+  records::HostInfo host{.steering_limit_ppm = 10};
+  const auto pass = [&](int seconds, bool daemon_runs) {
+    for (; seconds > 0; --seconds) {
+      host.serial += daemon_runs ? 4 : 0;
+      steering.note(host, now += std::chrono::seconds{1});
+    }
+    return steering.is_measured();
+  };
+  const auto stored = [&] {
+    return steering.taken_out_of({.frequency_ppb = -9000}, Calibration{}).frequency_ppb;
+  };
+  EXPECT_FALSE(pass(1, false)) << "the first word may be a dead daemon's";
+  EXPECT_TRUE(pass(5, true));
+  EXPECT_EQ(stored(), -9000);
+  EXPECT_FALSE(pass(1, false));
+  EXPECT_FALSE(pass(200, false));
+  EXPECT_FALSE(pass(1, true));
+  EXPECT_TRUE(pass(1, true));
+  EXPECT_EQ(stored(), 0) << "the slew may have ended just before the daemon came back";
+  EXPECT_TRUE(pass(120, true));
+  EXPECT_EQ(stored(), -9000);
+}
+
 }  // namespace
 }  // namespace cotime
