@@ -266,6 +266,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A correction that no chronyd confirms takes the guests' margin for a minute](unconfirmed-correction-takes-the-margin.md) | **proved limit** |
 | [A chronyd that only watches takes the guests' margin on a corrected clock](watching-chronyd-takes-the-margin.md) | **proved limit** |
 | [The taint from `clearcpuid=` passed for a write to the TSC](boot-option-passes-for-a-written-register.md) | fixed |
+| [While a crowd booted, the daemon sent no sign of life](booting-crowd-trips-the-daemons-watchdog.md) | fixed |
 | [The daemon exited if its folder was lost as it started](daemon-exits-if-its-folder-goes-as-it-starts.md) | fixed |
 | [A dead standby kept its place](dead-standby-keeps-its-place.md) | fixed |
 | [Two daemons ran on one folder after its lock was deleted](deleted-lock-leaves-two-daemons.md) | fixed |
@@ -278,12 +279,16 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A new daemon trusted what the last one would have doubted](new-daemon-has-no-evidence.md) | fixed |
 | [A new socket ended the standby's briefing](new-socket-ends-the-briefing.md) | fixed |
 | [With no inotify instance left, the daemon refused to start](no-inotify-no-daemon.md) | fixed |
+| [A restart after the notes were lost took TAI from old stamps](overlap-unbounds-old-stamps.md) | fixed |
 | [A PTP device that comes back is never opened again](ptp-device-is-never-opened-again.md) | fixed |
 | [A sound reference lost its timescale to another clock's slew, or to old steps](reference-is-judged-by-a-steered-witness.md) | fixed |
+| [Each refused guest cost a full host 13 ms in every pass](refused-guests-trip-the-watchdog.md) | fixed |
+| [A restart of a full host gave a running guest's place away](restart-of-a-full-host-displaces-a-guest.md) | fixed |
 | [A guest that wrote over an unlisted ring kept the daemon from starting](scribbled-ring-stops-the-daemon.md) | fixed |
 | [After a SIGHUP the daemon stays down for over a second](sighup-waits-for-the-timer.md) | fixed |
 | [A reference that left its limit slowly raised no alarm](slow-oversteering-raises-no-alarm.md) | fixed |
 | [A responder of the standby spun for ever](standby-responder-spins-for-ever.md) | fixed |
+| [A standby that lacked a guest kept the daemon from alarming it](standby-swallows-the-alarm.md) | fixed |
 | [A reference that stood still was served on, with no alarm](standing-reference-hangs-a-responder.md) | fixed |
 | [A guest that is named `1.10` without quotes silently becomes `1.1`](unquoted-name-read-as-number.md) | fixed |
 | [A TSC that the kernel had declared unstable was accepted](unstable-tsc-is-still-listed.md) | fixed |
@@ -468,6 +473,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [One run as root keeps the daemon's user from saving](roots-run-locks-the-daemon-out-of-its-store.md) | fixed |
 | [A save that follows a restore is acknowledged, and lost at a power cut](save-after-a-restore-is-not-flushed.md) | fixed |
 | [`calibration show` said that nothing was saved when one copy was empty and the other could not be read](show-denies-an-unreadable-record.md) | fixed |
+| [A slew in the daemon's absence was saved as the guest's frequency](slew-beside-standby-is-saved.md) | fixed |
 | [A starved agent said that a sound disk had timed out](starved-agent-blames-its-disk.md) | fixed |
 | [A failed save can outrank a later acknowledged one when the dates do not tell them apart](undatable-failed-save-outranks.md) | fixed |
 | [After a host's upgrade, a failed save can still replace the acknowledged record](upgraded-daemon-never-gets-the-date.md) | fixed |
