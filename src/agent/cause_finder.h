@@ -15,8 +15,7 @@ namespace cotime::guest {
 
 class CauseFinder {
  public:
-  // A marker explains the pause itself, and then the promised time of recovery.
-  static constexpr Nanos kRecovery = std::chrono::seconds{3};
+  static constexpr Nanos kRecovery = records::kExplainedByMarker;
 
   // One round, and the gap between it and the round before.
   struct Round {

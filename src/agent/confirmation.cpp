@@ -53,8 +53,8 @@ void Confirmation::note_exchange(records::GuestReport& report, const clock::Cloc
   last_exchange_ = report.paired_host;
   doubted_until_ = std::min(doubted_until_, last_exchange_);  // A clock that had leapt may have dated it.
   const Nanos doubt = std::max(report.round_trip / 2, Nanos::zero());
-  const bool fits_start = !start_ || std::chrono::abs(lead_of(start_->line, report)) - doubt <= start_->bound;
-  start_.reset();
+  const std::optional<Start> start = std::exchange(start_, std::nullopt);
+  const bool fits_start = !start || std::chrono::abs(lead_of(start->line, report)) - doubt <= start->bound;
   if (next.ceiling == clock::Status::kSynced) start_ = {next.target, next.bound.initial};
 
   const auto line = std::exchange(before_dropout_, std::nullopt);
@@ -63,7 +63,8 @@ void Confirmation::note_exchange(records::GuestReport& report, const clock::Cloc
     return;
   }
   // After a dropout, the bound may be so wide that a slow exchange counts as conclusive.
-  const Nanos lead = lead_of(*line, report);
+  // A later line was meant only for the rest of the margin, and may have strayed since with no jump at all.
+  const Nanos lead = lead_of(start ? start->line : *line, report);
   if (std::chrono::abs(lead) + doubt > kSyncedLimit) {
     if (after_silence) date_back(report.history.numbered(report.dropouts), *line, lead);
   } else if (fits_start) {
@@ -71,9 +72,6 @@ void Confirmation::note_exchange(records::GuestReport& report, const clock::Cloc
   }
 }
 
-void Confirmation::shift(Nanos step) {
-  last_exchange_ += step;
-  if (doubted_until_ != HostTime{}) doubted_until_ += step;
-}
+void Confirmation::note_new_timescale(HostTime now) { last_exchange_ = doubted_until_ = now; }
 
 }  // namespace cotime::guest

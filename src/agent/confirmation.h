@@ -32,8 +32,9 @@ class Confirmation {
   // Call this when the report has a new paired exchange. `next` is the model that readers get after it.
   void note_exchange(records::GuestReport& report, const clock::ClockModel& next, bool after_silence);
 
-  // Call this when the clock has moved to a timescale whose times are later by `step`.
-  void shift(Nanos step);
+  // Call this when the clock has moved to another timescale, which reads `now`. Only two hosts' system clocks
+  // tie the earlier dates to it, and they may disagree. So those dates make no time good.
+  void note_new_timescale(HostTime now);
 
   // See records::ClockNotes.
   [[nodiscard]] HostTime doubted_until() const { return doubted_until_; }

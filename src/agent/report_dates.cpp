@@ -27,17 +27,14 @@ void ReportDates::restore(const Saved& saved, bool same_counter) {
 
 // The clock's step to a new timescale includes any pause for which the counter stood still. The dates must
 // not move by that part, so it is taken out again.
-Nanos ReportDates::note_utc(records::GuestReport& report, const UtcOffset& utc) {
-  Nanos moved{};
-  if (utc_ && utc_->timescale != utc.timescale) {
-    moved = std::min(step_to(utc) - moved_since_utc_, Nanos::zero());
-    shift(report, moved);
+void ReportDates::note_utc(records::GuestReport& report, const UtcOffset& utc) {
+  if (utc_ && (utc_->timescale != utc.timescale || moved_since_utc_ != Nanos{})) {
+    shift(report, std::min(step_to(utc) - moved_since_utc_, Nanos::zero()));
   } else if (before_alarm_) {
     shift_wrong_stretch(report.wrong, step_to(utc));
   }
   utc_ = utc;
   moved_since_utc_ = {};
-  return moved;
 }
 
 void ReportDates::note_alarm(RawTime counter) {

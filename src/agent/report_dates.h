@@ -5,37 +5,16 @@
 
 #include <optional>
 
+#include "protocol/records/dating.h"
 #include "protocol/records/guest_report.h"
 
 namespace cotime::guest {
 
 class ReportDates {
  public:
-  // The host's UTC less its reference.
-  struct UtcOffset {
-    std::uint64_t timescale = 0;
-    Nanos offset{};
-
-    friend bool operator==(const UtcOffset&, const UtcOffset&) = default;
-  };
-
-  // The start of a dropout across which the reference may have stepped.
-  struct BeforeAlarm {
-    RawTime counter{};
-    UtcOffset utc;
-
-    friend bool operator==(const BeforeAlarm&, const BeforeAlarm&) = default;
-  };
-
-  // What the next agent needs to go on.
-  struct Saved {
-    std::uint64_t agent_id = 0;
-    UtcOffset utc;  // Zeros stand for none.
-    Nanos moved_since_utc{};
-    BeforeAlarm before_alarm;
-
-    friend bool operator==(const Saved&, const Saved&) = default;
-  };
+  using UtcOffset = records::UtcOffset;
+  using BeforeAlarm = records::BeforeAlarm;
+  using Saved = records::Dating;
 
   [[nodiscard]] Saved save(std::uint64_t agent_id) const;
   void restore(const Saved& saved, bool same_counter);
@@ -45,8 +24,7 @@ class ReportDates {
 
   // How much later the times are under `utc` than under the last offset.
   [[nodiscard]] Nanos step_to(const UtcOffset& utc) const { return utc_.value_or(utc).offset - utc.offset; }
-  // Returns how far it has moved all the dates.
-  Nanos note_utc(records::GuestReport& report, const UtcOffset& utc);
+  void note_utc(records::GuestReport& report, const UtcOffset& utc);
 
   // Call this when a dropout has begun at `counter` because the reference broke.
   void note_alarm(RawTime counter);

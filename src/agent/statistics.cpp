@@ -1,6 +1,7 @@
 #include "agent/statistics.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "clock/page/epoch.h"
 #include "clock/page/margin.h"
@@ -126,8 +127,9 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
     bridge_lost_page(round, cause);
   } else if (changes_timescale(before, round)) {
     // Dropouts are dated by a clock that was right, so only a step to another timescale moves their dates.
-    shift_dates(round.fresh.time - round.aged.time);
+    shift_dates(round.fresh.time - round.aged.time, round);
   }
+  if (const auto utc = std::exchange(next_utc_, std::nullopt)) tie_dates(*utc, round.next.epoch);
   settle_dates(round);
 
   follow_handles(round);
@@ -349,7 +351,7 @@ void Statistics::bridge_lost_page(const Round& round, Cause cause) {
   const bool same_timescale = clock::names_timescale(last.epoch, round.next.epoch);
   if (!same_timescale) {
     // Until UTC ties the two timescales, the last report is taken to be of just now.
-    shift_dates(now - last.time);
+    shift_dates(now - last.time, round);
     if (ever_synced_) report_.unbooked = kUnbounded / 2;  // Whatever that then shows.
   } else if (ever_synced_ && outside_.last_fix() && !is_answered()) {
     // `now` is only a guess, and may be far behind. What the counter has seen beyond it waits for an answer.
@@ -364,9 +366,16 @@ void Statistics::bridge_lost_page(const Round& round, Cause cause) {
   if (was_synced) begin_dropout(cause, left);
 }
 
-void Statistics::shift_dates(Nanos step) {
+void Statistics::shift_dates(Nanos step, const Round& round) {
   dates_.shift(report_, step);
-  confirmation_.shift(step);
+  if (ever_synced_) confirmation_.note_new_timescale(round.fresh.time);
+}
+
+void Statistics::tie_dates(const UtcOffset& utc, std::uint64_t epoch) {
+  if (!ever_synced_ || !clock::names_timescale(epoch, utc.timescale)) return;
+  if (const auto& last = dates_.utc(); last && last->timescale != utc.timescale)
+    outside_.follow_timescale(last->timescale, epoch, dates_.step_to(utc));
+  dates_.note_utc(report_, utc);
 }
 
 void Statistics::follow_handles(const Round& round) {
@@ -453,10 +462,8 @@ bool Statistics::wants_utc() const {
 
 void Statistics::note_utc(const UtcOffset& utc) {
   utc_noted_at_ = report_.rounds;
-  if (!clock::names_timescale(published_.epoch, utc.timescale)) return;
-  if (const auto& last = dates_.utc(); last && last->timescale != utc.timescale)
-    outside_.follow_timescale(last->timescale, published_.epoch, dates_.step_to(utc));
-  confirmation_.shift(dates_.note_utc(report_, utc));
+  if (!clock::names_timescale(published_.epoch, utc.timescale)) next_utc_ = utc;
+  tie_dates(utc, published_.epoch);
 }
 
 }  // namespace cotime::guest

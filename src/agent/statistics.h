@@ -69,7 +69,8 @@ class Statistics {
   // Call after the spot checks, of which the page knows nothing. A drift may have passed them unseen.
   void count_wrong_stretch(HostTime from, HostTime until, bool drifted = false);
 
-  // ReportDates needs the offset to UTC now and then, before a round is counted.
+  // ReportDates needs the offset to UTC now and then, before a round is counted. It also needs it before the
+  // round that takes the clock to another timescale, or that round's report would have wrong dates.
   [[nodiscard]] bool wants_utc() const;
   void note_utc(const UtcOffset& utc);
   [[nodiscard]] Dating dating() const;
@@ -113,7 +114,8 @@ class Statistics {
   void book_time_outside(const Round& round, Nanos outside);
   void bridge_lost_page(const Round& round, records::Cause cause);
   [[nodiscard]] bool changes_timescale(const clock::ClockModel& before, const Round& round) const;
-  void shift_dates(Nanos step);
+  void shift_dates(Nanos step, const Round& round);
+  void tie_dates(const UtcOffset& utc, std::uint64_t epoch);
   void settle_dates(const Round& round);
   void follow_handles(const Round& round);
   void follow_errors(const Round& round);
@@ -135,6 +137,7 @@ class Statistics {
   std::optional<HostTime> spot_checked_;  // The last since the page's model.
   std::uint64_t contested_until_ = 0;     // A count of rounds.
   std::uint64_t utc_noted_at_ = 0;        // Likewise.
+  std::optional<UtcOffset> next_utc_;     // Of a timescale to which this round may take the clock.
   ptp::DiscardCounts discards_before_;
   CauseFinder causes_;
   Confirmation confirmation_;

@@ -11,6 +11,7 @@
 
 #include "agent/counter_watch.h"
 #include "agent/failure_note.h"
+#include "clock/page/epoch.h"
 #include "common/base/random.h"
 #include "common/platform/scheduling.h"
 #include "common/rescue/rescuer.h"
@@ -173,7 +174,9 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   if (const auto wrong = writer_.take_retracted())
     statistics_.count_wrong_stretch(wrong->from, wrong->until, model.drifted != 0);
   // A dropout starts from the offset that held before its disruption.
-  if (round_.disruption == Disruption::kNone && statistics_.wants_utc() && link_->plugged_in()) {
+  const bool wants_utc = !clock::names_timescale(before.epoch, writer_.note().epoch) ||
+                         (round_.disruption == Disruption::kNone && statistics_.wants_utc());
+  if (wants_utc && link_->plugged_in()) {
     if (const auto translation = region_->translations.latest())
       statistics_.note_utc({translation->segment.timescale, translation->segment.offset});
   }

@@ -704,5 +704,35 @@ TEST_F(StatisticsTest, APauseStaysInItsDropoutOnANewTimescale) {
   EXPECT_EQ(report.history.numbered(1).length, 30300ms);
 }
 
+TEST_F(StatisticsTest, TheFirstReportOnANewTimescaleHasTheTrueDatesAndConfirmsNoneOfThem) {
+  statistics.note_utc({.timescale = 0, .offset = 1000h});
+  answered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker});
+  statistics.note_utc({.timescale = 2, .offset = 999h});
+  answered(on_timescale(2, model_at(200ms, Status::kSynced, 1h + 30s)));
+  EXPECT_EQ(report.history.numbered(1).began, HostTime{1h});
+  EXPECT_EQ(report.history.numbered(1).length, 30200ms);
+  EXPECT_NEAR(ms(report.sync.clock_notes().doubted_until - report.time), 0, 0.01);
+}
+
+TEST_F(StatisticsTest, APauseOnATimescaleThatNeverGaveUtcMovesNoDate) {
+  statistics.note_utc({.timescale = 0, .offset = 1000h});
+  answered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker});
+  answered(on_timescale(2, model_at(200ms, Status::kHoldover, 1h + 30s)));
+  answered(on_timescale(0, model_at(300ms, Status::kHoldover, 40s)));
+  statistics.note_utc({.timescale = 0, .offset = 1000h});
+  EXPECT_EQ(report.history.numbered(1).began, HostTime{});
+}
+
+// Each round of a silence steers by what is left of the margin, and its line means nothing beyond that.
+TEST_F(StatisticsTest, TheTimeBeforeADropoutIsConfirmedThoughItsLastLineHasStrayedSince) {
+  ClockModel steered = aged_to(400ms);
+  steered.target = {RawTime{400ms}, HostTime{400ms}, {Rate::kOne + Rate::kOne / 2'000'000}};
+  unanswered(steered);
+  unanswered(model_at(1s, Status::kHoldover));
+  answered(model_at(5s));
+  ASSERT_EQ(report.dropouts, 1U);
+  EXPECT_EQ(report.unconfirmed[1], 1);
+}
+
 }  // namespace
 }  // namespace cotime::guest

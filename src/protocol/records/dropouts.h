@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <string_view>
 
@@ -28,6 +29,9 @@ enum class Cause : std::uint64_t {
 constexpr std::array<std::string_view, 12> kCauseNames{
     "marker",    "unmarked_pause", "counter_went_back", "reference_broke", "host_behind",     "contradiction",
     "unvouched", "agent_down",     "agent_held_up",     "daemon_silent",   "no_clean_sample", "lost_page"};
+
+// A marker explains the pause itself, and then the promised time of recovery.
+constexpr Nanos kExplainedByMarker = std::chrono::seconds{3};
 
 constexpr std::string_view kUnseen = "unseen";
 

@@ -35,6 +35,21 @@ GuestSnapshot snapshot_of(const fs::path& region) try {
   return {};  // It has no region that can be read, so its log is all there is.
 }
 
+// A guest that has been reverted dates that from its snapshot, and so across the time that it has undone.
+void trim_to_record(std::vector<Incident>& incidents, const Periods& proved) {
+  Nanos reached = Nanos::min();
+  for (Incident& one : incidents) {
+    if (!one.key.is_dropout || is_absence(one.cause) || (!one.length && !one.is_open())) continue;
+    const Nanos end =
+        one.length ? clamped(Int128{one.began_utc.count()} + one.length->count()) : one.logged_utc;
+    const Nanos earlier = one.length ? std::exchange(reached, end) : reached;
+    const auto proof = last_proof_in(proved, {one.began_utc, end});
+    if (!proof || *proof > end - 10 * kDatingError) continue;
+    one.began_utc = earlier < end ? std::max(earlier, *proof) : *proof;
+    if (one.length) one.length = end - one.began_utc;
+  }
+}
+
 std::vector<Incident> incidents_of(const fs::path& log, const fs::path& region, std::size_t last, Nanos since,
                                    const Periods& proved) {
   std::vector<Incident> lines = read_incidents(log, last, since);
@@ -53,17 +68,7 @@ std::vector<Incident> incidents_of(const fs::path& log, const fs::path& region, 
     if (!one.key.is_dropout && one.length && one.logged_utc >= one.began_utc)
       one.length = std::min(*one.length, clamped(Int128{one.logged_utc.count()} - one.began_utc.count()));
   }
-  // A guest that has been reverted dates that from its snapshot, and so across the time that it has undone.
-  Nanos reached = Nanos::min();
-  for (Incident& one : incidents) {
-    if (!one.key.is_dropout || !one.length) continue;
-    const Nanos end = clamped(Int128{one.began_utc.count()} + one.length->count());
-    const Nanos earlier = std::exchange(reached, end);
-    const auto proof = last_proof_in(proved, {one.began_utc, end});
-    if (one.cause != name(records::Cause::kMarker) || !proof || *proof > end - 10 * kDatingError) continue;
-    one.began_utc = std::clamp(earlier, *proof, end);
-    one.length = end - one.began_utc;
-  }
+  trim_to_record(incidents, proved);
   return incidents;
 }
 
@@ -199,7 +204,8 @@ GuestHistory history_of(const std::string& guest, const fs::path& log, const fs:
     if (stretch.kind <= Stretch::Kind::kUnproved && stretch.tag == 0)
       history.before_counts.push_back(stretch.period);
   }
-  const Periods proved = proved_in_last_pass(record);
+  const Periods proved =
+      proved_in_last_pass(question.names_a_period() ? record : read_record(record_file(log)));
   auto incidents = incidents_of(log, region, question.names_a_period() ? SIZE_MAX : question.last,
                                 question.period.since, proved);
   if (lists_a_gap(incidents, question)) incidents = incidents_of(log, region, SIZE_MAX, Nanos::min(), proved);

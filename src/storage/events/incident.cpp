@@ -96,7 +96,13 @@ std::vector<Incident> standing(const std::vector<Incident>& lines) {
   std::map<Incident::Key, std::size_t> places;
   for (const Incident& line : lines) {
     const auto [place, is_new] = places.try_emplace(line.key, incidents.size());
-    (is_new ? incidents.emplace_back() : incidents[place->second]) = line;
+    Incident& incident =
+        is_new ? incidents.emplace_back(Incident{.logged_utc = line.began_utc}) : incidents[place->second];
+    // A dropout that ended unseen is known to have lasted only until the line before.
+    const bool ended_unseen = line.ended_by && !line.length && !is_absence(line.cause);
+    const Nanos seen = ended_unseen ? incident.logged_utc : line.logged_utc;
+    incident = line;
+    incident.logged_utc = seen;
   }
   std::erase_if(incidents, [](const Incident& incident) { return incident.cause == kWithdrawn; });
   return incidents;

@@ -46,6 +46,7 @@ class Ledger {
   // differently in any other way, it is another incident with the same number.
   void note(Incident incident) {
     Incident* const known = latest(incident.key);
+    if (known == nullptr && has_been_passed(incident)) return;
     // A wrong stretch is measured by the wrong clock, and told anew when that is set back.
     if (known != nullptr && !incident.key.is_dropout && start_together(*known, incident)) return;
     if (known != nullptr && (known->cause == incident.cause || known->cause == kRegionDeleted) &&
@@ -67,6 +68,15 @@ class Ledger {
     news_.push_back(std::move(incident));
   }
 
+  // The log is in order. It already has a later dropout if this one could not be dated when its guest came.
+  [[nodiscard]] bool has_been_passed(const Incident& told) const {
+    return told.key.is_dropout && told.length && std::ranges::any_of(known_, [&](const Incident& known) {
+             return known.key.boot == told.key.boot && known.key.is_dropout &&
+                    known.key.number > told.key.number &&
+                    length_until(told, known.began_utc + kSlewed) >= told.length;
+           });
+  }
+
   // The guest is SYNCED, and its agent has ended all the dropouts that it knows of.
   void end_what_is_open(const Fact& synced) {
     const Incident::Key& next = synced.incident.key;
@@ -86,6 +96,10 @@ class Ledger {
         const Nanos end = booted > incident.began_utc ? booted : now;
         if (before_a_stop || incident.logged_utc >= synced.outside_since) {
           incident.length = length_until(incident, end);
+          // Only the lost report could have told a long pause from a dead agent. No marker announces a boot.
+          if (incident.cause == name(records::Cause::kMarker) && end < now &&
+              incident.length > records::kExplainedByMarker)
+            incident.cause = kGuestRebooted;
         } else {
           incident.ended_by = end;
         }

@@ -109,7 +109,11 @@ class Extension {
                  (clock::names_timescale(last_.counts.run, account.counts.run) && is_recent())),
         earliest_(std::min(offset, (goes_on_ ? last_ : waiting_since).offset) - kDatingError),
         latest_(std::max(offset, (goes_on_ ? last_ : waiting_since).offset) + kDatingError),
-        reached_(goes_on_ ? last_.reached : waiting_since.reached - kFirstReach) {}
+        reached_(goes_on_ ? last_.reached : waiting_since.reached - kFirstReach) {
+    // A snapshot of another boot knows nothing of the time that the record has already.
+    if (last_.reached < account.now && std::chrono::abs(last_.offset - offset) < kLeastStep)
+      reached_ = std::max(reached_, last_.reached);
+  }
 
   void add_all() {
     if (latest_ - earliest_ > kLeastStep + most_slewed()) return add_step();

@@ -88,6 +88,17 @@ Periods periods_where(const auto& claims_or_parts, const auto& is_wanted) {
   return merged(std::move(periods));
 }
 
+// A guest that comes back also tells of its stays on other hosts, and after a revert it knows nothing of
+// them. What it says of that time gives way to those hosts' proof.
+void add_unless_away(Claims& claims, Claim claim, const Periods& away) {
+  if ((claim.rank == Rank::kDropout || claim.rank == Rank::kUnproved) && overlaps(away, claim.period)) {
+    for (const Period& here : without({claim.period}, away))
+      claims.push_back({here, claim.rank, claim.cause});
+    claim.rank = claim.rank == Rank::kDropout ? Rank::kLogged : Rank::kExplained;
+  }
+  claims.push_back(std::move(claim));
+}
+
 }  // namespace
 
 Claims claims_of(const std::vector<Stretch>& record) {
@@ -95,6 +106,8 @@ Claims claims_of(const std::vector<Stretch>& record) {
   const Periods proved =
       periods_where(record, [](const Stretch& stretch) { return stretch.kind == Stretch::Kind::kSynced; });
   const Periods repeated = without(shown_twice(passes), without({Period{}}, proved));
+  const Periods away =
+      periods_where(record, [](const Stretch& stretch) { return stretch.kind == Stretch::Kind::kAway; });
   Claims claims;
   for (Pass& pass : passes) {
     for (const Period& period : repeated) {
@@ -106,7 +119,7 @@ Claims claims_of(const std::vector<Stretch>& record) {
           claims.push_back({part.period, Rank::kDoubted, std::string(name(Reason::kClockStepped))});
       }
     }
-    std::ranges::move(pass.claims, std::back_inserter(claims));
+    for (Claim& claim : pass.claims) add_unless_away(claims, std::move(claim), away);
   }
   return claims;
 }

@@ -1,10 +1,12 @@
 #include "storage/events/watch.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 #include <utility>
 
 #include "clock/page/epoch.h"
+#include "protocol/records/dating.h"
 #include "protocol/records/marking.h"
 
 namespace cotime::events {
@@ -22,9 +24,21 @@ HostTime present_by(const GuestReport& report, const GuestSnapshot& snapshot) {
   return was_right ? snapshot.on_reports_timescale.value_or(report.time) : report.time;
 }
 
-Nanos utc_of(HostTime time, const GuestReport& report, const GuestSnapshot& snapshot) {
-  const Nanos age = monitor::saturating_difference(present_by(report, snapshot), time);
+Nanos utc_of(HostTime time, HostTime present, const GuestSnapshot& snapshot) {
+  const Nanos age = monitor::saturating_difference(present, time);
   return snapshot.now.utc - std::max(age, Nanos::zero());  // Nothing begins after it is seen.
+}
+
+Nanos utc_of(HostTime time, const GuestReport& report, const GuestSnapshot& snapshot) {
+  return utc_of(time, present_by(report, snapshot), snapshot);
+}
+
+// What the timescale of the report's dates reads at that look. A clock that has come from another host may
+// have stood still for any time, so it cannot say.
+std::optional<HostTime> present_of_dates(const GuestReport& report, const GuestSnapshot& snapshot) {
+  if (snapshot.has_loose_dates) return std::nullopt;
+  return clock::names_timescale(report.epoch, snapshot.now.timescale) ? present_by(report, snapshot)
+                                                                      : snapshot.on_reports_timescale;
 }
 
 Incident::Key next_dropout(const GuestReport& report) {
@@ -40,6 +54,12 @@ std::optional<Nanos> first_synced(const GuestReport& report, const GuestSnapshot
   return utc_of(HostTime{clamped(time + 2 * kDatingError.count())}, report, snapshot);
 }
 
+// An agent that has never known UTC has nothing to wait for.
+bool are_loose(const records::Dating& dating, const GuestReport& report) {
+  return static_cast<State>(report.status) != State::kSynced && dating.utc.timescale != 0 &&
+         (dating.moved_since_utc != Nanos{} || !clock::names_timescale(report.epoch, dating.utc.timescale));
+}
+
 // Nobody can tell which of two guests a contested one speaks for.
 const GuestReport* report_in(const GuestSnapshot& snapshot) {
   const auto& report = snapshot.condition.report;
@@ -50,8 +70,16 @@ const GuestReport* report_in(const GuestSnapshot& snapshot) {
 
 GuestSnapshot GuestSnapshot::at(const transport::GuestRegion& region) {
   const records::ServedReference reference(region.host_status);
-  const Moment now = Moment::now([&] { return reference.now(); });
-  return {monitor::condition_of(region, false, now.reference), now, region.host_status.signal().voided()};
+  return at(region, Moment::now([&] { return reference.now(); }));
+}
+
+GuestSnapshot GuestSnapshot::at(const transport::GuestRegion& region, const Moment& now) {
+  const auto dating = region.dating.read();  // First, since it is written first.
+  GuestSnapshot snapshot{monitor::condition_of(region, false, now.reference), now,
+                         region.host_status.signal().voided()};
+  if (const auto& report = snapshot.condition.report; report && dating)
+    snapshot.has_loose_dates = are_loose(std::bit_cast<records::Dating>(*dating), *report);
+  return snapshot;
 }
 
 Reason GuestSnapshot::presumed() const {
@@ -65,8 +93,10 @@ Reason GuestSnapshot::presumed() const {
 GuestSample GuestSnapshot::sample(bool region_is_deleted) const {
   if (!condition.report) return {};
   const bool is_lost = region_is_deleted && condition.alarmed;
-  return GuestSample::of(*condition.report, now,
-                         is_lost ? static_cast<Reason>(records::Cause::kLostPage) : presumed());
+  GuestSample sample = GuestSample::of(*condition.report, now,
+                                       is_lost ? static_cast<Reason>(records::Cause::kLostPage) : presumed());
+  if (has_loose_dates) sample.account.reset();
+  return sample;
 }
 
 nlohmann::json describe(const Fact& fact) {
@@ -192,20 +222,26 @@ void Watch::copy_last_words(const GuestSnapshot& last_words) {
     last_synced_ = {next_dropout(*report), utc_of(report->time, *report, last_words)};
 }
 
+// What has ended keeps its first date for good, so it is copied only if that date is known.
 void Watch::copy(const GuestReport& report, const GuestSnapshot& snapshot) {
+  const std::optional<HostTime> present = present_of_dates(report, snapshot);
   for (std::uint64_t age = std::min(report.dropouts, report.history.recent.size()); age-- > 0;) {
     const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
     Incident incident{{report.first_agent_id, true, report.dropouts - age},
                       std::string(name(dropout.cause)),
                       utc_of(dropout.began, report, snapshot)};
-    if (dropout.length != kUnbounded) incident.length = std::max(dropout.length, Nanos::zero());
+    if (dropout.length != kUnbounded) {
+      if (!present) continue;
+      incident.began_utc = utc_of(dropout.began, *present, snapshot);
+      incident.length = std::max(dropout.length, Nanos::zero());
+    }
     facts_.push_back({Fact::Kind::kTold, std::move(incident)});
   }
-  if (const records::WrongStretches& wrong = report.wrong; wrong.count > 0) {
+  if (const records::WrongStretches& wrong = report.wrong; wrong.count > 0 && present) {
     facts_.push_back({Fact::Kind::kTold,
                       {{report.first_agent_id, false, wrong.count},
                        std::string(kWrongCause),
-                       utc_of(wrong.from, report, snapshot),
+                       utc_of(wrong.from, *present, snapshot),
                        std::max(monitor::saturating_difference(wrong.until, wrong.from), Nanos::zero())}});
   }
 }

@@ -20,6 +20,7 @@ constexpr Nanos kPollPeriod = std::chrono::seconds{1};
 struct GuestSnapshot {
   // The report's own dates say all that is needed here, so no heartbeat is waited for.
   [[nodiscard]] static GuestSnapshot at(const transport::GuestRegion& region);
+  [[nodiscard]] static GuestSnapshot at(const transport::GuestRegion& region, const Moment& now);
 
   // Why readers have left the SYNCED of the report, if they have.
   [[nodiscard]] Reason presumed() const;
@@ -30,6 +31,8 @@ struct GuestSnapshot {
   bool is_void = false;  // The host has let the region go, which counts as an alarm.
   // If the report is on a timescale that has ended: what that would read now.
   std::optional<HostTime> on_reports_timescale;
+  // The guest's clock has just gone over to another timescale, and its agent has yet to put the dates right.
+  bool has_loose_dates = false;
 };
 
 struct Fact {

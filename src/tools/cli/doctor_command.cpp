@@ -19,6 +19,7 @@ struct DoctorArguments {
 };
 
 int examine(const Command& command, DoctorArguments& arguments) {
+  if (arguments.cell) arguments.subject.prefer_guest();  // The axes run there.
   nlohmann::json survey = arguments.subject.survey(command);
   add_cell_facts(survey);
   std::vector<Finding> findings = diagnose(survey);

@@ -1,10 +1,13 @@
 #include "tools/cli/survey.h"
 
 #include <cotime.h>
+#include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "common/base/default_paths.h"
 #include "common/base/errors.h"
@@ -194,8 +197,22 @@ json survey_guest(const fs::path& clock) {
 bool Subject::is_host(const Command& command) const {
   if (command.given("--regions") && command.given("--clock"))
     throw BadInput("give --regions for a host or --clock for a guest, not both");
-  const bool clock_chosen = command.given("--clock") || clock_ != kDefaultClockPage;
-  return command.given("--regions") || (!clock_chosen && !fs::exists(clock_) && fs::exists(regions_));
+  if (command.given("--regions")) return true;
+  if (command.given("--clock") || clock_ != kDefaultClockPage || !fs::exists(regions_)) return false;
+  if (!fs::exists(clock_)) return true;
+
+  if (::access(regions_.c_str(), R_OK) == 0 && regions::guest_names(regions_).empty()) return false;
+  // Only root and the daemon's user can read the guests' regions.
+  const bool host = !prefers_guest_ && ::access(regions_.c_str(), W_OK) == 0;
+  if (std::exchange(has_named_other_side_, true)) return host;
+  if (host) {
+    fmt::print(stderr, "This covers the host. For this machine's own clock, give --clock {}\n",
+               clock_.string());
+  } else {
+    fmt::print(stderr, "This leaves out the host's other guests. For them, give --regions {} as root\n",
+               regions_.string());
+  }
+  return host;
 }
 
 json Subject::survey(const Command& command) {

@@ -22,10 +22,13 @@ namespace cotime::cli {
 }
 
 // The host or guest that a command's --regions and --clock name. With neither, it is the guest if
-// $COTIME_CLOCK is set, and else whichever this machine is.
+// $COTIME_CLOCK is set, and else whichever this machine is. A machine that is both is taken for the host,
+// whose guests include its own agent. Standard error then says, once, how to ask about the other side.
 class Subject {
  public:
   void declare(Command& command) { command.regions(regions_).clock(clock_); }
+
+  void prefer_guest() { prefers_guest_ = true; }
 
   [[nodiscard]] bool is_host(const Command& command) const;
   [[nodiscard]] const std::filesystem::path& regions() const { return regions_; }
@@ -37,6 +40,8 @@ class Subject {
   std::filesystem::path regions_;
   std::filesystem::path clock_;
   monitor::Heartbeats heartbeats_;
+  bool prefers_guest_ = false;
+  mutable bool has_named_other_side_ = false;
 };
 
 }  // namespace cotime::cli

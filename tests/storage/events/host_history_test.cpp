@@ -131,6 +131,26 @@ TEST_F(HostHistoryTest, AGuestThatIsBackMayNeverHaveStopped) {
   EXPECT_TRUE(host_history(logs.path(), regions.path(), "", {{60s, 70s}}).claims.contains("press"));
 }
 
+TEST_F(HostHistoryTest, ADropoutThatEndedUnseenIsBadOnlyWhileItWasSeen) {
+  log({{1, true, 1}, "marker", 100s}, 101s);
+  log({{1, true, 1}, "marker", 100s, {}, 0, {}, 200s}, 201s);
+  const History history = ask({100s, 200s});
+  const std::vector<Part> parts = judge(history.claims.at("press"), {100s, 200s});
+  ASSERT_EQ(parts.size(), 2);
+  EXPECT_EQ(parts[0].period, (Period{100s, 101s}));
+  EXPECT_EQ(parts[0].verdict, Verdict::kBad);
+  EXPECT_EQ(parts[1].verdict, Verdict::kUnknown);
+}
+
+TEST_F(HostHistoryTest, NoLineOfARevertCoversTimeThatIsProvedGood) {
+  record("press", {0s, 150s}, 1);
+  for (const std::optional<Nanos> length : {std::optional<Nanos>{}, std::optional<Nanos>{60s}}) {
+    log({{1, true, 1}, "daemon_silent", 100s, length}, 160s);
+    for (const Period& period : {Period{}, Period{0s, 200s}})
+      EXPECT_EQ(ask(period).events.at(0).at("began_utc_ns"), Nanos{150s}.count());
+  }
+}
+
 TEST_F(HostHistoryTest, AWrongStretchHadEndedWhenItWasLogged) {
   log({{1, false, 1}, std::string(kWrongCause), 100s, 1h}, 101s);
   EXPECT_EQ(ask({0s, 1000s}).events.at(0).at("length_ns"), Nanos{1s}.count());

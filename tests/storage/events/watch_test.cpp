@@ -134,6 +134,39 @@ TEST_F(WatchTest, NoDropoutIsBackdatedByAReferenceThatIsAheadByLessThanTheUptime
               ElementsAre("agent_silent 35+"));
 }
 
+TEST_F(WatchTest, WhatEndedOnAnotherHostIsNotDatedByAClockThatHasStoodStill) {
+  recover(Cause::kContradiction, 5s, 2s);
+  report.wrong = {1, HostTime{4s}, HostTime{5s}};
+  report.history.numbered(++report.dropouts) = {Cause::kHostBehind, HostTime{10s}};
+  report.time = HostTime{10s};
+  report.status = 1;
+  region->report.write(report);
+  const Moment arrival{100s + kUtcOffset, HostTime{100s}, report.epoch + 1};
+  EXPECT_THAT(log(watch.observe(GuestSnapshot::at(*region, arrival))), ElementsAre("host_behind 100+"));
+  report.status = 2;
+  report.history.numbered(2).length = 91s;
+  report.synced_until = HostTime{130s};
+  EXPECT_THAT(look(102s), ElementsAre("host_behind 10+91", "found_wrong 4+1"));
+}
+
+TEST_F(WatchTest, AMarkerDoesNotExcuseAllTheTimeUntilTheNextBoot) {
+  ++region->host_status.marker;
+  look(5s);
+  report.first_agent_id = 2;
+  report.marker = 1;
+  report.history.numbered(0).length = 11s;
+  EXPECT_THAT(look(12s), ElementsAre("guest_rebooted 5+6"));
+}
+
+TEST_F(WatchTest, ButItDoesUntilARevertToAnEarlierBoot) {
+  ++region->host_status.marker;
+  look(5s);
+  report.first_agent_id = 2;
+  report.marker = 1;
+  report.history.numbered(0).length = 0s;
+  EXPECT_THAT(look(12s), ElementsAre("marker 5+7"));
+}
+
 TEST_F(WatchTest, AMarkerEndsSyncedWithoutTheAgent) {
   ++region->host_status.marker;
   EXPECT_THAT(look(5s), ElementsAre("marker 5+"));
