@@ -554,10 +554,13 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A marked jump after a lost region calls right readings wrong](marker-after-a-lost-region-calls-right-readings-wrong.md) | fixed |
 | [One marker made the outage of a hung agent a planned one](marker-excuses-a-held-agent.md) | fixed |
 | [A marker during an agent's outage made the whole dropout a planned one](marker-makes-an-outage-planned.md) | fixed |
+| [A VM that moved away and back called its first dropout good](move-back-hides-a-dropout.md) | fixed |
 | [The roll and the passes first put good time in doubt](new-audit-doubts-good-time.md) | fixed |
+| [A host that received a VM misdated its earlier dropouts for good](new-host-misdates-dropouts.md) | fixed |
 | [A restart with other settings passes for a dead agent](new-settings-pass-for-a-dead-agent.md) | fixed |
 | [A dropout across a new timescale began in 1970](new-timescale-backdates-a-dropout.md) | fixed |
 | [A change of the reference while no agent runs can falsify a dropout's length](new-timescale-shortens-a-lost-pages-dropout.md) | fixed |
+| [On a host with an agent of its own, four commands cleared VMs that had no time](node-hides-its-hosts-guests.md) | fixed |
 | [A guest's log from 0.5.0 was dated a second early](old-guest-log-is-dated-early.md) | fixed |
 | [After a way back and a second upgrade, the host logs a dropout that never was](old-roll-call-invents-a-dropout.md) | fixed |
 | [One loss of events was told again in every later line](one-loss-is-told-for-ever.md) | fixed |
@@ -567,6 +570,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A range of times was taken for a time in a zone](range-is-taken-for-a-zone.md) | fixed |
 | [A guest's reboot or shutdown is missing from the host's event log](reboot-during-daemon-outage-unlogged.md) | fixed |
 | [The host logs a reboot as lasting a second, however long the guest had no clock](reboot-is-logged-as-short.md) | fixed |
+| [A dead agent's dropout stayed planned if the guest then rebooted](reboot-leaves-a-dropout-planned.md) | fixed |
 | [A step of the reference or a leap went into a logged length](reference-step-goes-into-a-dropout.md) | fixed |
 | [A guest whose region the daemon could not use passed for one that had been shut down](refused-region-passes-for-a-shutdown.md) | fixed |
 | [A region that was back before its agent looked was logged as `found_wrong`](region-that-is-put-back-is-found-wrong.md) | fixed |
@@ -579,6 +583,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A guest's restored log called SYNCED time bad](restored-guest-log-stretches-a-dropout.md) | fixed |
 | [A restored log of the host kept a dropout open](restored-log-keeps-a-dropout-open.md) | fixed |
 | [A revert to a snapshot overwrote an unplanned dropout](revert-erases-a-dropout.md) | fixed |
+| [After a revert, `events` listed one dropout across all the time since the snapshot](revert-stretches-a-dropout.md) | fixed |
 | [Setting the clock back turned a host's unknown time good](second-pass-fills-a-gap-in-the-roll.md) | fixed |
 | [After a lost page, a second start in one outage forgets the dropout](second-start-forgets-a-lost-page.md) | fixed |
 | [A log that guests share says that events were lost](shared-log-invents-losses.md) | fixed |
@@ -590,7 +595,9 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A stop just after a lost page left that loss uncounted](stop-after-a-lost-page-is-good.md) | fixed |
 | [A clean stop of the agent lost its last second of events](stop-loses-the-last-events.md) | fixed |
 | [A stray folder among the host's logs made `cotime events` fail](stray-folder-fails-events.md) | fixed |
+| [The holdover before a long outage's dropout was called `unconfirmed`](strayed-line-confirms-nothing.md) | fixed |
 | [The time outside SYNCED takes in a jump of the counter](time-outside-synced-follows-the-counter.md) | fixed |
+| [A dropout that ended unseen made all the time until the next boot bad](unseen-end-makes-synced-time-bad.md) | fixed |
 | [`cotime events --until` leaves out dropouts from before that time](until-drops-its-decimals.md) | fixed |
 | [A UTC dropout lasted 57 years, or never aged, after a change of reference](utc-dropout-spans-two-timescales.md) | fixed |
 | [A VM that visited a host changed the verdict on its past](visitor-spoils-a-hosts-past.md) | fixed |
