@@ -102,6 +102,7 @@ A decision that no longer describes the product opens with a notice that links t
 
 - [Waiting for a deadline](actuator-wait.md) (*superseded in part*)
 - [A wait that sleeps in every cycle](sleeping-wait.md)
+- [Waits that share a core](crowded-waits.md)
 - [The cycle, and its claim](cycle.md)
 - [Putting unchanged programs on one schedule](unchanged-programs.md) (*superseded in part*)
 - [The bridge pairs the two clocks around each batch](bridge.md)

@@ -355,6 +355,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [At a leap second, a UTC cycle's wait blocked its event loop for a second](leap-second-blocks-an-event-loop.md) | fixed |
 | [The library cannot be loaded once static thread-local storage is used up](library-needs-static-tls.md) | fixed |
 | [A loop with the spare time that the manual asks for hardly sleeps, and `RLIMIT_RTTIME` can end it](loop-with-45us-spare-hardly-sleeps.md) | fixed |
+| [Many cycles spun each other late](many-cycles-spin-each-other-late.md) | fixed |
 | [After a marker, an observer's cycle forgot its last tick](observers-cycle-forgets-its-ticks.md) | fixed |
 | [A wait was ON_TIME by a reading from before a slow look for lost files](on-time-before-a-slow-look.md) | fixed |
 | [One late wake-up kept a loop from sleeping](one-late-wake-up-ends-sleeping.md) | fixed |

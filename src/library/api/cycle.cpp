@@ -211,6 +211,7 @@ class Cycle {
     if (polled) offer_unless_polled_past(tick);
     // The timer is set already, unless this is a later tick than the thread had foreseen.
     if (ahead.result == COTIME_ON_TIME || ahead.result == COTIME_LATE) {
+      if (punctuality == Punctuality::kExact) turn.approach.end(Nanos{-ahead.left});
       if (timer == nullptr || timer->is_set_for(next_.get())) return ahead.result;
       set_for_next(*timer);
       return recheck(tick);

@@ -4,6 +4,8 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <cerrno>
 
 #include "common/base/kernel_clocks.h"
@@ -31,7 +33,35 @@ constexpr int kTimeForEachSleep = 7;
 // Several margins' worth. A clock that still has not got there is holding, and may for long.
 constexpr std::uint64_t kMostSpins = 200'000;
 
+// A plain sleep is seldom later than this, unless its core is taken.
+constexpr Nanos kHeldUp = 100us;
+// A thread gives way once it has had kMostHoldUps more than one in kEndsPerHoldUp. One long stall, or one end
+// of a slow loop, counts as up to kMostWeight of them. Before its first spell it bears kPatience times as
+// many, since a lone thread under a noisy hypervisor is better off spinning.
+constexpr std::int64_t kEndsPerHoldUp = 32;
+constexpr std::int64_t kPatience = 4;
+constexpr std::int64_t kMostHoldUps = 16;
+constexpr std::int64_t kMostWeight = 4;
+// Each try at spinning costs some late ticks, so a spell lasts for many waits. It is kSpellGrowth times as
+// long as the last, less the time that the thread has since got by without one.
+constexpr int kWaitsInSpell = 100;
+constexpr int kSpellGrowth = 4;
+constexpr Nanos kShortestSpell = 250ms;
+constexpr Nanos kLongestSpell = 8s;
+// After a spell, the latest wake-ups are more likely to be the neighbours' doing than the machine's.
+constexpr int kMostPromptWakeUps = 3;
+
+// For each CPU, when a thread of this process was last held up there though it gave way. Those whose long
+// spins have won them the core are never held up themselves, and learn of the crowd only from this.
+constinit std::array<std::atomic<RawTime>, 64> held_up_on{};
+constexpr Nanos kHeededFor = 1s;
+
+std::atomic<RawTime>& held_up_here() {
+  return held_up_on[static_cast<unsigned>(::sched_getcpu()) % held_up_on.size()];
+}
+
 constinit thread_local WakeUps wake_ups;
+constinit thread_local Crowding crowding;
 constinit thread_local int interrupter = -1;
 
 // Settles where one sample in `odds` is higher.
@@ -57,6 +87,7 @@ void WakeUps::learn(Nanos lateness, RawTime now) {
     lateness = std::max(lateness, kLeastLateness);
     median_ = trials_ > 0 ? std::min(median_, lateness) : follow_quantile(median_, lateness, 2);
     margin_ = follow_quantile(margin_, lateness, 200);
+    prompt_ = std::max(lateness < prompt_ ? prompt_ - prompt_ / 8 : prompt_ + prompt_ / 56, kLeastLateness);
     trials_ = std::max(trials_ - 1, 0);
   }
   learned_ = now;
@@ -75,8 +106,45 @@ Nanos WakeUps::lead(Nanos span, Punctuality punctuality, RawTime now) const {
   return must_sleep ? std::min(lead, span - kShortestSleep) : lead;
 }
 
+void Crowding::note_end(Nanos late, Nanos span) {
+  if (gives_way() || span <= Nanos::zero()) return;
+  const std::int64_t weight = std::clamp<std::int64_t>(span / kNotice, 1, kMostWeight);
+  if (late > kHeldUp) {
+    hold_ups_ += kEndsPerHoldUp * (weight + std::min(late / span, kMostWeight - weight));
+  } else {
+    hold_ups_ = std::max<std::int64_t>(hold_ups_ - weight * (state_ == State::kWary ? 1 : kPatience), 0);
+  }
+}
+
+// A lead hides a late wake-up from the wait's end. So beside a neighbour that is held up, the wake-up itself
+// counts.
+void Crowding::note_wake_up(Nanos delay, RawTime held_up) {
+  const bool may_be_own = held_up <= began_ + spell_;
+  has_held_up_neighbour_ = !may_be_own && std::chrono::abs(asked_ - held_up) < kHeededFor;
+  if (has_held_up_neighbour_) note_end(delay, kNotice);
+}
+
+Nanos Crowding::limit(Nanos wanted, Nanos prompt, Nanos span, RawTime now) {
+  asked_ = now;
+  const auto next_spell = [&] { return kSpellGrowth * spell_ - (std::chrono::abs(now - began_) - spell_); };
+  if (hold_ups_ >= kMostHoldUps * kEndsPerHoldUp) {
+    const Nanos for_many_waits = kWaitsInSpell * std::min(span, kLongestSpell);
+    spell_ = std::min(std::max({next_spell(), for_many_waits, kShortestSpell}), kLongestSpell);
+    began_ = now;
+    hold_ups_ = 0;
+  }
+  const bool was_crowded = next_spell() > Nanos::zero() || has_held_up_neighbour_;
+  state_ = std::chrono::abs(now - began_) < spell_ ? State::kGivingWay
+           : was_crowded                           ? State::kWary
+                                                   : State::kFree;
+  if (state_ == State::kFree) return wanted;
+  return state_ == State::kWary ? std::min(wanted, kMostPromptWakeUps * prompt + kWarmUp)
+                                : std::min(prompt, span / 3);
+}
+
 Nanos lead_for(const Reader& reader, Nanos span, Punctuality punctuality) {
-  return wake_ups.lead(span, punctuality, reader.counter().now_unordered());
+  const RawTime now = reader.counter().now_unordered();
+  return crowding.limit(wake_ups.lead(span, punctuality, now), wake_ups.prompt(), span, now);
 }
 
 void tell_agent(const Reader& reader, const PeriodicWait& wait) noexcept {
@@ -97,8 +165,14 @@ Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctua
   const Nanos spare = left - lead_for(reader, Nanos{span_ns}, punctuality);
   if (spare < kShortestSleep) return ++spins < kMostSpins ? Nanos::zero() : kSlice;
   // Equal slices, so that the last is not a sliver that costs a whole wake-up.
-  const Nanos slice = punctuality == Punctuality::kBackup ? kBackupSlice : kSlice;
+  const Nanos slice = punctuality == Punctuality::kBackup || crowding.gives_way() ? kBackupSlice : kSlice;
   return left <= kNotice ? spare : spare / (spare / slice + 1);
+}
+
+void Approach::end(Nanos late) const {
+  crowding.note_end(late, Nanos{span_ns});
+  if (late > kHeldUp && span_ns > 0 && crowding.gives_way())
+    held_up_here().store(crowding.last_asked(), std::memory_order_relaxed);
 }
 
 // AddressSanitizer does not see a cancellation unwind this frame, and would leave it poisoned.
@@ -111,6 +185,7 @@ Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctua
   if (ready > 0 || (ready < 0 && errno == EINTR)) return false;
   const RawTime woke = reader.counter().now();
   wake_ups.learn(woke - due, woke);
+  crowding.note_wake_up(woke - due - wake_ups.prompt(), held_up_here().load(std::memory_order_relaxed));
   return true;
 }
 

@@ -38,14 +38,53 @@ class WakeUps {
   // How long before the deadline a wait of length `span` should ask to be woken.
   [[nodiscard]] Nanos lead(Nanos span, Punctuality punctuality, RawTime now) const;
 
+  // How late it wakes when its core is free: one wake-up in eight is sooner.
+  [[nodiscard]] Nanos prompt() const { return prompt_; }
+
  private:
   [[nodiscard]] bool stale(RawTime now) const;
 
   Nanos median_ = std::chrono::microseconds{50};
   Nanos margin_ = 4 * median_;  // One wake-up in 200 is later.
-  int trials_ = 0;              // How many more wake-ups a new median still needs.
+  Nanos prompt_ = median_;
+  int trials_ = 0;  // How many more wake-ups a new median still needs.
   std::optional<RawTime> learned_;
   RawTime rested_until_{};  // Its sleeps so far keep the kernel's throttle off it until then.
+};
+
+// Whether one thread's spin does more harm than good. Threads that share a core wait for each other's spins,
+// learn longer ones from that, and end up later than plain sleeps. So a thread that keeps being held up in
+// spite of its spin *gives way* for a while: it hardly spins, and wakes as seldom as a backup. See
+// journal/crowded-waits.md.
+class Crowding {
+ public:
+  // A wait of length `span` has ended so `late`.
+  void note_end(Nanos late, Nanos span);
+
+  // It has woken by `delay` later than promptly. A thread that gives way was last `held_up` on its CPU then.
+  void note_wake_up(Nanos delay, RawTime held_up);
+
+  // Begins or ends a spell of giving way, and says what becomes of a lead that is `wanted`. `prompt` is that
+  // of WakeUps.
+  [[nodiscard]] Nanos limit(Nanos wanted, Nanos prompt, Nanos span, RawTime now);
+
+  // These are as of the last call of that.
+  [[nodiscard]] RawTime last_asked() const { return asked_; }
+  [[nodiscard]] bool gives_way() const { return state_ == State::kGivingWay; }
+
+ private:
+  enum class State : std::uint8_t {
+    kFree,
+    kGivingWay,
+    kWary
+  };  // It is wary after a spell, or beside another's.
+
+  std::int64_t hold_ups_ = 0;  // Late ends add to it, and punctual ones drain it.
+  RawTime began_{};            // These two are of the last spell.
+  Nanos spell_{};
+  RawTime asked_{};
+  bool has_held_up_neighbour_ = false;
+  State state_ = State::kFree;
 };
 
 // One approach to one deadline. It starts as zeros.
@@ -55,6 +94,9 @@ struct Approach {
 
   // Zero if it is time to spin.
   [[nodiscard]] Nanos next_sleep(const Reader& reader, Nanos left, Punctuality punctuality);
+
+  // The deadline has come. It is not for a backup, which is meant to be late.
+  void end(Nanos late) const;
 };
 
 // One wait of a periodic thread.

@@ -38,6 +38,7 @@ int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* rea
       result = COTIME_UNTRUSTED;
     } else if (left <= 0) {
       result = -left <= wait->tolerance_ns ? COTIME_ON_TIME : COTIME_LATE;
+      notes.approach.end(Nanos{std::min<Int128>(-left, INT64_MAX)});
     } else {
       return notes.approach.next_sleep(reader, Nanos{std::min<Int128>(left, INT64_MAX)}, Punctuality::kExact);
     }

@@ -159,6 +159,7 @@ class Timer {
       const timespec& timeout = *std::bit_cast<const timespec*>(registers[REG_RDX]);
       current_->rig_.advance(Nanos{timeout.tv_nsec} + current_->lateness_);
       if (Nanos{timeout.tv_nsec} >= kShortestSleep) current_->slept_ = true;
+      ++current_->sleeps_;
       registers[REG_RAX] = 0;
     };
     ::sigaction(SIGSYS, &action, &before_);
@@ -175,18 +176,26 @@ class Timer {
     for (std::int64_t each = 0; each < waits; ++each) {
       cotime_reading reading = now(clock);
       cotime_wait wait{reading.time_ns + span.count(), 0, COTIME_UNBOUNDED, {}};
-      for (; cotime_wait_step(clock.get(), &wait, &reading) == COTIME_WAITING; reading = now(clock))
+      for (; cotime_wait_step(clock.get(), &wait, &reading) == COTIME_WAITING; reading = now(clock)) {
         rig_.advance(5us);
+        spun_ += 5us;
+      }
       slept += static_cast<int>(slept_.exchange(false));
     }
     return slept;
   }
+
+  // Each is since it was last asked for.
+  int take_sleeps() { return sleeps_.exchange(0); }
+  Nanos take_spin() { return std::exchange(spun_, {}); }
 
  private:
   static inline Timer* current_ = nullptr;
   Rig& rig_;
   Nanos lateness_{};
   std::atomic<bool> slept_ = false;
+  std::atomic<int> sleeps_ = 0;
+  Nanos spun_{};
   struct sigaction before_{};
 };
 
@@ -208,6 +217,7 @@ TEST_F(Wait, SleepsAgainSoonAfterWakeUpsWereLate) {
 
 // As the manual says. So a count of sleeps on the real timer would measure the machine.
 TEST_F(Wait, OnlySpinsFor50MsAfterABurstOfLateWakeUps) {
+  rig.advance(1000s);  // Far from the times at which other tests' threads were held up.
   std::jthread([&] {
     Timer timer(rig);
     ASSERT_EQ(timer.waits_that_slept(clock, 250us, 100, 50us), 100);
@@ -216,6 +226,58 @@ TEST_F(Wait, OnlySpinsFor50MsAfterABurstOfLateWakeUps) {
     timer.waits_that_slept(clock, 250us, 11, 50us);
     EXPECT_EQ(timer.waits_that_slept(clock, 250us, 200, 50us), 200);
   }).join();
+}
+
+// One wake-up in four finds its core taken, as by other threads' spins.
+void wait_in_a_crowd(Timer& timer, const Handle& clock, Nanos span, int waits) {
+  for (int each = 0; each < waits; ++each)
+    timer.waits_that_slept(clock, span, 1,
+                           each % 4 != 0   ? 50us
+                           : each % 8 != 0 ? Nanos{600us}
+                                           : span + 500us);
+}
+
+TEST_F(Wait, ThatKeepsBeingHeldUpCostsLittleMoreThanAPlainSleepUntilItsCoreIsFree) {
+  for (const Nanos span : {250us, 1000us, 10'000us}) {
+    std::jthread([&] {
+      constexpr int kWaits = 1000;
+      Timer timer(rig);
+      wait_in_a_crowd(timer, clock, span, 4000);
+      timer.take_sleeps(), timer.take_spin();
+      wait_in_a_crowd(timer, clock, span, kWaits);
+      EXPECT_LT(timer.take_spin() / kWaits, 25us) << span.count();
+      EXPECT_LT(timer.take_sleeps(), 2 * kWaits) << span.count();
+
+      rig.advance(8s);
+      timer.waits_that_slept(clock, span, 100, 50us);
+      timer.take_spin();
+      timer.waits_that_slept(clock, span, 10, 50us);
+      EXPECT_GT(timer.take_spin() / 10, 25us) << "it spins again, at " << span.count();
+    }).join();
+  }
+}
+
+TEST(Crowding, ALoneLoopKeepsItsSpinThroughStallsAndOneLateTickInTwenty) {
+  for (const Nanos span : {125us, 1000us, 100'000us}) {
+    Crowding crowding;
+    for (int wait = 1; wait < 100'000; ++wait) {
+      ASSERT_EQ(crowding.limit(600us, 50us, span, RawTime{wait * span}), 600us) << wait;
+      crowding.note_end(wait % 1000 < 2 ? 8ms : wait % 20 == 16 ? 110us : 0us, span);
+    }
+  }
+}
+
+TEST(Crowding, ALongSpinIsCutShortWhileANeighbourThatGivesWayIsStillHeldUp) {
+  Crowding crowding;
+  const auto lead_after = [&](Nanos delay, Nanos held_up, Nanos now) {
+    static_cast<void>(crowding.limit(600us, 50us, 1ms, RawTime{now}));
+    crowding.note_wake_up(delay, RawTime{held_up});
+    return crowding.limit(600us, 50us, 1ms, RawTime{now});
+  };
+  EXPECT_LT(lead_after(0us, 10s, 10s), 200us);
+  EXPECT_EQ(lead_after(0us, 10s, 12s), 600us);
+  for (int wake = 0; wake < 500; ++wake) lead_after(wake % 10 == 0 ? 200us : 0us, 13s, 13s);
+  EXPECT_EQ(lead_after(0us, 13s, 13s), 50us) << "it wakes as late as the neighbour, so it gives way too";
 }
 
 // Teaches it wake-ups that are spread evenly up to `latest`, but for `stalled` in a hundred, and returns how
