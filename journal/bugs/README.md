@@ -302,6 +302,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A kernel timestamp from between two steps can get a false bound](bridge-cannot-see-between-steps.md) | **proved limit** |
 | [After a step ahead and its correction, a bridge gives no bound for the length of the step](bridge-doubts-skipped-times.md) | **proved limit** |
 | [A fed guest's system clock does not always leap with its host's](fed-guest-leaps-apart-from-its-host.md) | **open** |
+| [A fed guest that is stepped before its host announces a leap second misses that leap](step-before-the-announcement-loses-the-leap.md) | **open** |
 | [After a slight breach of the steering limit, a far deadline is wrong for over 20 ms](slight-breach-misleads-deadlines.md) | **open** |
 | [Through chrony, the guest's system clock is over 1 µs off when the host starts or ends a slew](system-clock-lags-a-slew-of-the-host.md) | **proved limit** |
 | [Translations are wrong for up to 20 ms after the host's system clock steps](translation-lags-a-step.md) | **open** |
@@ -339,6 +340,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [With the tarball's library in a dynamic program, a read can overflow a signal handler's stack](archive-binds-during-a-read.md) | **open** |
 | [A Python handler that runs as a wait begins is told of cotime's pipe](python-handler-is-told-of-the-pipe.md) | **open** |
 | [Two cycles on one event loop fired out of order](two-cycles-on-one-loop-fire-late.md) | **open** |
 | [A forked child's check takes the notice of its parent's watch](inherited-watch-takes-the-notice.md) | **open** |
@@ -615,6 +617,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [A restart of the daemon hides a fault of the reference from `CotimeReferenceBroken`](restart-hides-a-fault-from-its-alert.md) | **open** |
+| [A revert to a later snapshot of the same boot pages for old faults](revert-to-a-later-snapshot-pages.md) | **open** |
 | [An alert outlasted the cure that the runbook gave for it](alert-outlasts-its-cure.md) | fixed |
 | [Alerts took a stratum for a class, and a restored boot for a new one](alerts-compare-unlike-things.md) | fixed |
 | [A dropout before a guest's first scrape raised no alert](alerts-need-an-earlier-scrape.md) | fixed |

@@ -12,10 +12,26 @@ import time
 
 import pytest
 from known_bug import known_bug, the_bug
-from rig import PREFIX, SOURCE, unpack, wait_for
+from rig import PREFIX, SOURCE, run, unpack, wait_for
 
 
 SLOWEST_FEED_S = 0.016  # The agent sleeps for 12.5 ms between samples, and then works.
+DAY_NS = 86_400 * 10**9
+# Preloaded, it puts a program's system clock a second ahead while the file STEPPED exists.
+STEPPED_CLOCK = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+  static __typeof__(&clock_gettime) real;
+  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
+  const int result = real(clock, time);
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += access(STEPPED, F_OK) == 0;
+  return result;
+}
+"""
 
 
 def start_chronyd(plant, settings=None, script=None):
@@ -230,6 +246,35 @@ def test_a_leap_that_a_step_has_made_the_host_forget_is_not_passed_on(plant):
     assert announced in (0, 1)
     with the_bug():
         assert announced == 0
+
+
+@pytest.mark.parametrize("is_announced_first", [
+    True, pytest.param(False, marks=known_bug("step-before-the-announcement-loses-the-leap"))])
+def test_a_guest_that_was_stepped_hears_of_the_opposite_leap(plant, is_announced_first):
+    """Only that makes chronyd arm the kernel's leap again, if its time zone files have raised the flag."""
+    announced, stepped, feed_socket = (plant.folder / name for name in ("announced", "stepped", "feed.sock"))
+    # At yesterday's noon, the stand-in is far from a day's end, and never reaches its leap.
+    offset = (time.time_ns() // DAY_NS - 1) * DAY_NS + DAY_NS // 2
+    offset -= time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    plant.start_daemon(env=os.environ | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so"),
+                                         "OTHER_LEAP": str(announced), "OTHER_UTC": f"{offset} 0"})
+    module = plant.folder / "stepped.so"
+    run("cc", "-shared", "-fPIC", f'-DSTEPPED="{stepped}"', "-xc", "-", "-o", module, input=STEPPED_CLOCK)
+    plant.boot("press", "--chrony-socket", feed_socket, env=os.environ | {"LD_PRELOAD": str(module)})
+    with refclock(feed_socket) as leap:
+        def leaps(count):
+            return {leap() for _ in range(count)}
+
+        assert leap() == 0
+        if is_announced_first:
+            announced.touch()
+            wait_for(lambda: 1 in leaps(10), 20, "announcement")
+        stepped.touch()
+        heard = leaps(200)  # These outlast the feed's answer to a step.
+        announced.touch()
+        wait_for(lambda: heard.update(latest := leaps(10)) or latest == {1}, 20, "announcement")
+    with the_bug():
+        assert 2 in heard
 
 
 def test_the_feed_ends_with_the_daemon_although_the_guest_stays_synced(plant):

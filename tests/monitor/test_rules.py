@@ -1,7 +1,10 @@
 """The shipped rules and the daemon's metrics, against promtool."""
 
+import json
 import re
 
+import pytest
+from known_bug import known_bug, the_bug
 from prometheus import unpacked
 from rig import SOURCE, cotime, run, wait_for
 from scraping import exposition
@@ -18,6 +21,33 @@ def test_the_rules_pass_their_own_tests_and_each_has_one():
     tests = (SOURCE / "monitoring/rules_test.yml").read_text()
     for name in re.findall(r"- (?:alert|record): (\S+)", (SOURCE / "monitoring/rules.yml").read_text()):
         assert name in tests
+
+
+@pytest.mark.parametrize("counts", [
+    "1x30", pytest.param("1x9 0x9 1x10", marks=known_bug("revert-to-a-later-snapshot-pages"))])
+def test_reverts_within_one_boot_page_for_no_old_fault(counts, tmp_path):
+    """Each minute has a sample. The guest goes back to before its fault, and ten minutes later returns."""
+    guest = 'job="cotime",instance="north",guest="press"'
+    cause = f'{guest},cause="unmarked_pause"'
+    series = {'up{job="cotime",instance="north"}': "1x30",
+              f"cotime_guest_boot_id{{{guest}}}": "7x30",
+              f"cotime_guest_dropouts_by_cause_total{{{cause}}}": counts,
+              f"cotime_guest_wrong_stretches_total{{{guest}}}": counts,
+              f"cotime_guest_since_dropout_seconds{{{cause}}}": "_x20 9000+60x10",
+              f"cotime_guest_since_wrong_stretch_seconds{{{guest}}}": "_x20 9000+60x10"}
+
+    def expect(expression, *samples):
+        (tmp_path / "test.yml").write_text(json.dumps({
+            "rule_files": [str(SOURCE / "monitoring/rules.yml")],
+            "tests": [{"interval": "1m",
+                       "input_series": [{"series": name, "values": each} for name, each in series.items()],
+                       "promql_expr_test": [
+                           {"eval_time": "22m", "expr": expression, "exp_samples": samples}]}]}))
+        promtool("test", "rules", tmp_path / "test.yml")
+
+    expect("max(cotime_guest_since_wrong_stretch_seconds)", {"value": 9120})
+    with the_bug():
+        expect('ALERTS{severity="critical"}')
 
 
 def test_each_alert_links_to_its_own_section_of_the_runbook():

@@ -9,6 +9,7 @@ import pytest
 
 from guide import commands_in
 from image import FILES, REAL_TIME_KERNEL, STOCK_KERNEL, Image
+from known_bug import known_bug, the_bug
 from rig import PACKAGES, PREFIX, SOURCE, agent_command, daemon_command, run, unpack, wait_for
 from vm import CAN_SYNC, Judge, Vm, provision
 
@@ -41,6 +42,22 @@ int main(int, char** words) {
   if (cotime_open(nullptr, &clock) != 0) return 1;
   for (;;)
     if (post->may_read()) post->send(cotime_now(clock));
+}
+"""
+FOLLOWER = """
+#include <cotime.h>
+#include <stdio.h>
+#include <unistd.h>
+
+int main(int count, char **words) {
+  cotime_clock *clock;
+  if (cotime_open(words[1], &clock) != 0) return 1;
+  const uint64_t epoch = cotime_now(clock).epoch;
+  fputs("only reads follow", stderr);
+  unlink(words[1]);
+  for (cotime_reading now = {0}; now.status != COTIME_SYNCED || now.epoch == epoch; usleep(1000))
+    now = cotime_now(clock);
+  _exit(0);
 }
 """
 POST = "/sys/bus/pci/devices/0000:00:10.0/resource2"
@@ -144,6 +161,23 @@ def test_the_library_shows_only_its_interface_and_has_all_of_its_fault_table(bui
     # lld collects unused sections in this way.
     run("sh", "-ec", f"{LINK.strip()}-small -Wl,--gc-sections,-z,start-stop-gc", cwd=built)
     assert table_size(built / "controller-small") == table_size(shared)
+
+
+@pytest.mark.parametrize("binding", [
+    "now", pytest.param("lazy", marks=known_bug("archive-binds-during-a-read"))])
+def test_no_read_looks_up_a_symbol_in_a_shared_object_that_holds_the_library(binding, built, plant):
+    """A look-up saves the vector registers on the stack, for which a signal handler may have no room."""
+    holder, follower = plant.folder / "holder.so", plant.folder / "follower"
+    run("cc", "-shared", "-Wl,--require-defined=cotime_now", built / "cotime/lib/libcotime.a", "-lm",
+        f"-Wl,-z,nodelete,-z,{binding}", "-o", holder)
+    run("cc", f"-I{built}/cotime/include", "-xc", "-", "-xnone", holder, "-o", follower, input=FOLLOWER)
+    plant.start_daemon()
+    plant.boot("press")
+    said = run(follower, plant.clock("press"), env={"LD_DEBUG": "bindings"}, timeout=60).stderr
+    opening, reading = said.split("only reads follow")
+    assert f"binding file {holder}" in opening
+    with the_bug():
+        assert f"binding file {holder}" not in reading
 
 
 def test_the_static_command_runs_a_glibc_program_and_writes_a_capture(built, regions, start, tmp_path):

@@ -4,6 +4,7 @@ import os
 import subprocess
 import time
 
+from known_bug import known_bug, the_bug
 from rig import PREFIX, wait_for
 from test_restarts import HASTE_FROM, RAMP_FROM, SLEW_FROM, STEP, Host, raw_ns
 
@@ -14,6 +15,20 @@ def test_a_reference_that_leaves_its_limit_slowly_raises_the_alarm(plant):
     assert host.metric("reference_alarms_total") == 0
     host.upsets[RAMP_FROM] = raw_ns()
     wait_for(lambda: host.metric("reference_alarms_total"), 6, "the alarm")
+
+
+@known_bug("restart-hides-a-fault-from-its-alert")
+def test_the_count_of_the_references_faults_outlasts_a_restart(plant):
+    host = Host(plant, "tai")
+    host.upsets[STEP] = 1_000_000
+    faults = wait_for(lambda: host.metric("reference_alarms_total"), 20, "the alarm")
+    wait_for(lambda: plant.in_guest("press", "now")["disruptions"], 20, "the disruption")
+    wait_for(lambda: plant.in_guest("press", "now").get("utc_status") == "SYNCED", 30, "UTC")
+    plant.kill(plant.daemon)
+    host.start()
+    after = host.metric("reference_alarms_total")
+    with the_bug():
+        assert after >= faults
 
 
 def test_a_ptp_device_that_leaves_its_limit_slowly_raises_the_alarm(plant):
