@@ -86,6 +86,7 @@ A decision that no longer describes the product opens with a notice that links t
 - [What holds a controller up](hold-ups.md)
 - [The agent works in the cycles' slack](slack.md)
 - [An agent beside a controller that never yields](real-time-agent.md) (*superseded in part*)
+- [The rescuer goes by rounds that were served](rescue-deadline.md)
 
 ### Crowds
 

@@ -63,3 +63,18 @@ With 512 regions, the median of 15 starts until a responder runs:
 | and with a cheaper admission | 46 |
 
 What remains is mostly system calls, to open, check and map each region. The daemon cannot be linked as the agent is, since prometheus-cpp comes only as a shared library.
+
+## What the rescuer's deadline costs
+
+[The deadline](rescue-deadline.md) lifts a round over the controller that would otherwise show a jump too late. These are three alternating runs of 5 s on a busy AMD EPYC VM, with one cycle on each agent's core. A tick is late after 20 µs.
+
+| cycle | oscillator | preempted a second, 0.8.0 | now | late ticks in %, 0.8.0 | now | the longest gap in ms, 0.8.0 | now |
+|---|---|---|---|---|---|---|---|
+| 1 kHz, 50% | shared | 0 to 1 | 0 to 1 | 0.1 to 0.3 | 0.2 to 1.3 | 0.2 | 1.6 |
+| 4 kHz, never sleeps | shared | 33 to 35 | 43 to 46 | 2.7 to 3.8 | 3.7 to 6.1 | 1.7 | 2.1 |
+| 100 Hz, 50% | own | 1 | 96 to 100 | 0.2 to 0.4 | 0.4 to 1.2 | 0.5 | 1.2 |
+| 1 kHz, 50% | own | 0 to 1 | 23 to 45 | 0.3 to 0.5 | 0.5 to 0.6 | 0.4 | 1.1 |
+| 1 kHz, 85% | own | 1 to 6 | 45 to 62 | 0.3 to 1.8 | **5.0 to 7.1** | 0.5 | 5.3 |
+| 8 kHz, 50% | own | 1 to 4 | 116 to 143 | 3.1 to 3.3 | 3.7 to 6.5 | 0.2 | 1.5 |
+
+The longest gaps include time that the hypervisor took, and were not traced. A cycle with 150 µs free has no room for a round anywhere, so each lifted round can make a tick late. A vCPU with no controller avoids all of this.

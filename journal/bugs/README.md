@@ -227,7 +227,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A crowd that boots at once on a few cores can take over 3 s](crowd-boots-late.md) | **open** |
 | [In a boot of 128 guests to a core, one that was early could drop out](dense-boot-outlasts-a-young-margin.md) | **open** in part, under [busy guests](busy-guests-beside-heavy-real-time-loops.md) |
 | [On a busy host, an own oscillator was wrong for longer than is promised](own-oscillator-is-wrong-for-longer.md) | **open** |
-| [A margin of about 14 ms or less lapses while the agent waits for a controller's gap](shortest-margins-wait-for-a-gap.md) | **open** |
+| [A margin of about 14 ms or less lapses while the agent waits for a controller's gap](shortest-margins-wait-for-a-gap.md) | fixed |
 | [Beside a controller that never yields, the agent is slow to save, and to answer anybody but its owner](starved-agent-answers-no-command.md) | **open** |
 | [The daemon's turns can make Linux stop a controller that takes over 90% of its core](turns-tip-the-kernels-throttle.md) | **open** |
 | [A daemon that may interrupt no controller cannot serve guests beside staggered loops](daemon-with-no-priority-misses-its-guests.md) | **proved limit** |
@@ -254,6 +254,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Real-time turns took 40% of a core where 20% are promised](turns-add-up-on-a-core.md) | fixed |
 | [One guest could make Linux stop its neighbours' controllers for 50 ms](turns-fill-a-controllers-gap.md) | fixed |
 | [The watchdog killed an agent that was only kept waiting](watchdog-kills-an-agent-that-is-kept-waiting.md) | fixed |
+| [Beside a cycle with short sleeps, a guest dropped out for seconds](short-sleeps-starve-the-agent.md) | fixed |
+| [Beside a cycle, an unannounced jump stayed SYNCED for up to 1.3 s](jump-is-seen-late-beside-a-cycle.md) | fixed |
 
 ## The daemon: its reference, its regions and the standby
 

@@ -34,7 +34,7 @@ Ending the trial for SYNCED sooner could spare the last second at most, and [cos
 **Open in 0.8.0, at 128 guests to a core.** 1,024 own oscillators on 8 busy cores took 2.61 to 2.81 s in the last three boots, and over 3 s in two of three just before. Each agent uses 14 ms of CPU time until then, which alone is 1.8 s of the 8 cores.
 4,096 shared oscillators on 32 took 10.7 s in one boot on a quiet machine, and 2.05 s after a pause. No guest dropped out, and no watchdog killed an agent. [Leaving out the locks](../boot-without-locks.md) does not cure either boot.
 
-**Tests.** tests/agent/test_dense_boot.py shows the bug on one core, with a crowd that grows from 256 guests until one is late. A fixed 384 were on time on a fast machine. tests/sim/live/test_full_hosts_long.py and tests/sim/live/test_crowds.py boot crowds too, and check every reading.
+**Tests.** tests/agent/test_dense_boot.py shows the bug on one core, with a crowd that grows from 256 guests until one is late. A fixed 384 were on time on a fast machine, so it may grow to 3,000, at which each guest has 1 ms. tests/sim/live/test_full_hosts_long.py and tests/sim/live/test_crowds.py boot crowds too, and check every reading.
 
 The test of the bug first waited for all 384 to be SYNCED at one moment. With 35% of the core taken away that took 45 and 53 s, and with 45% it took 59 s, of the 90 s that the test allows.
 Such a core is overloaded, so a few guests are in HOLDOVER at almost any moment. The test now counts a guest once it has been SYNCED, which took 41 s in the last of those runs.

@@ -24,3 +24,5 @@ We did not size the rest by the number of guests. A daemon that is confined to a
 That breaks the promised 3 s, and is listed with [the crowd that boots late](crowd-boots-late.md).
 
 **Tests.** `RescuePolicy.GivesWayOnceOtherRescuesHaveFilledTheCore`, and the two beside it for when it must not. No test runs the real crowd, which holds up the whole machine.
+
+**Later,** [the rescuer's deadline](../rescue-deadline.md) sized both the slack and the rest by the guests to a core, and counted a VM as alone. So a long stall of one guest's core no longer makes its rescuer rest for a second.

@@ -1,6 +1,7 @@
 # A margin of about 14 ms or less lapses while the agent waits for a controller's gap
 
-**Found by** the author of [the fix that restored that wait](rescuer-interrupts-a-controller-that-yields.md). **Open.**
+**Found by** the author of [the fix that restored that wait](rescuer-interrupts-a-controller-that-yields.md). **Fixed** by [the rescuer's deadline](../rescue-deadline.md), which ranks a dropout above a controller's hold-up. A margin of 8 ms now holds on scripted time, in `RescuePolicy.ARoundComesWithinTheMarginWheneverAControllerStopsYielding`.
+In a crowd the deadline is at most three quarters of the margin. The rest of this file describes 0.8.0.
 
 **How it shows.** When a controller on the agent's core stops yielding, 11 to 14 ms pass between two rounds. A shorter margin runs out, and the guest says HOLDOVER. It takes an `envelope_step_ppm` of about 60 or more.
 Each further guest of the host adds 1 ms, so with ten or more it is about 25 ms. [Quicker rescuers made one another drop out](rescuers-of-a-crowd-cause-dropouts.md).

@@ -31,4 +31,6 @@ So they no longer wait for ever where the throttle is off. But the first turn ca
 Slices alone would not mend saves: the first `cotime calibration save` took 0.89 s with them and 1.13 s without, in one run each. We think that a flush needs the kernel's own threads on that core, but did not trace it.
 The restart is out of the agent's reach, since systemd itself is starved.
 
-The test is marked `starved-agent-answers-no-command` in tests/agent/test_scheduling.py. It calls for 2 s, since one call could come just before the throttle's turn and pass.
+Since [rounds have a deadline](../rescue-deadline.md), the slices begin with the second late round, and come eight times a second on a shared oscillator.
+
+The expected failure is in tests/agent/rescue_policy_test.cpp, on scripted time, since a fast machine may serve a call in three slices. tests/agent/test_scheduling.py holds the real agent to the manual's second.

@@ -153,7 +153,7 @@ class Agent {
         links_(connect()),
         writer_(options_.clock, sources_of(options_, *links_.latest(), follows_an_agent_, region_was_free_),
                 faults_),
-        loop_(options_, links_, writer_, faults_, pulses.timing, follows_an_agent_),
+        loop_(options_, links_, writer_, faults_, pulses, follows_an_agent_),
         counter_watch_(options_),
         timing_(start_timing()),  // The clock is kept first: after a restart, its bound is growing.
         context_{.options = options_,
@@ -170,7 +170,7 @@ class Agent {
         services_(start_services(context_)),
         control_(options_.clock, commands_) {}
 
-  void run(const platform::StopSignal& stop, rescue::Pulse& pulse, const rescue::Rescuer& rescuer) {
+  void run(const platform::StopSignal& stop, rescue::Pulses& pulses, const rescue::Rescuer& rescuer) {
     spdlog::info("publishing the clock at {}", options_.clock.string());
     platform::notify_supervisor("READY=1");
     platform::MemoryLock memory_lock;
@@ -178,7 +178,7 @@ class Agent {
       memory_lock.renew();  // The first time, which may be slow, comes before the watchdog expects a beat.
       monitor::log_shortfalls();
       rescuer.listen_for(control_.owners_calls());
-      if (!await_next_poll(stop, pulse)) break;
+      if (!await_next_poll(stop, pulses)) break;
       context_.pacer->await_slack();
       mend_files();
       if (page_trouble_.stands() && platform::has_lost_runtime_folder(options_.clock.parent_path()))
@@ -202,12 +202,12 @@ class Agent {
  private:
   // A poll of the files costs several rounds, so a service that cannot wait for the next one is ticked alone
   // meanwhile. False once it is time to stop.
-  bool await_next_poll(const platform::StopSignal& stop, rescue::Pulse& pulse) {
+  bool await_next_poll(const platform::StopSignal& stop, rescue::Pulses& pulses) {
     for (const Countdown wait{period()};;) {
       const Nanos left = wait.left();
       Nanos rest = left;
       for (const auto& service : services_) rest = std::min(rest, std::max(service->period(), kShortestPoll));
-      pulse.beat(rest);
+      pulses.main.beat(rest, std::max(rescue::Pulse::kUsualSlack, pulses.crowd.load()));
       if (stop.wait(rest, loop_.doorbell().descriptor())) return false;
       if (const bool rung = loop_.doorbell().silence(); rung || rest == left) {
         context_.pacer->begin_spell(writer_.cycles_now(), writer_.counter_now(), rung);
@@ -330,7 +330,7 @@ void run_agent(Options options, rescue::Pulses& pulses) {
   rescue::Rescuer rescuer(pulses, options.rescue_priority);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
   const auto agent = despite_lost_files([&] { return std::make_unique<Agent>(options, faults, pulses); });
-  agent->run(stop, pulses.main, rescuer);
+  agent->run(stop, pulses, rescuer);
 }
 
 }  // namespace cotime::guest

@@ -25,6 +25,8 @@ class Link {
   [[nodiscard]] bool plugged_in() const {
     return !of_devices_ || region().header.magic.load() == transport::GuestRegion::kMagic;
   }
+  // A VM has a kernel of its own, so its priorities take nothing from other guests.
+  [[nodiscard]] bool shares_the_hosts_kernel() const { return !of_devices_; }
   // False if the ring's device is unplugged, or the guest was given no ring.
   [[nodiscard]] bool has_ring() const {
     return ring_ != nullptr && (!of_devices_ || ring().header.magic.load() == transport::RingRegion::kMagic);

@@ -14,7 +14,6 @@
 #include "clock/page/epoch.h"
 #include "common/base/random.h"
 #include "common/platform/scheduling.h"
-#include "common/rescue/rescuer.h"
 #include "storage/events/status_changes.h"
 
 namespace cotime::guest {
@@ -22,6 +21,9 @@ namespace {
 
 using clock::Disruption;
 using clock::Status;
+
+// The other threads have this long to end, before the rescuer lifts them all over a controller.
+constexpr Nanos kSlackAtAStop = std::chrono::milliseconds{200};
 
 std::optional<records::GuestReport> earlier_report(const Link& link, const clock::Publisher& writer) {
   return writer.inherited().ceiling == Status::kUnsynced ? std::nullopt : link.region().report.read();
@@ -60,13 +62,13 @@ sync::Memory memory_without_page(const Options& options, transport::GuestRegion&
 }  // namespace
 
 TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publisher& writer,
-                       platform::FaultPoints& faults, rescue::Pulse& pulse, bool follows_an_agent)
+                       platform::FaultPoints& faults, rescue::Pulses& pulses, bool follows_an_agent)
     : links_(links),
       link_(&links.acquire()),
       region_(&link_->region()),
       writer_(writer),
       faults_(faults),
-      pulse_(pulse),
+      pulses_(pulses),
       paths_(options.paths),
       last_disrupted_(region_),
       statistics_(random_word(), earlier_counts(*link_, writer, follows_an_agent), writer.inherited()),
@@ -103,6 +105,7 @@ void TimingLoop::run(const std::stop_token& stop) {
   records::GuestReport last = report_.read();
   if (std::exchange(last.shortfalls, 0) != 0 && link_->plugged_in()) write_report(last);
   unplug_guard_.reset();
+  pulses_.timing.beat({}, kSlackAtAStop);
 }
 
 rounds::Action TimingLoop::perform(const rounds::Sleep& chosen) {
@@ -115,8 +118,7 @@ rounds::Action TimingLoop::perform(const rounds::Sleep& chosen) {
     end_round();
   }
   unplug_guard_.reset();
-  pulse_.beat(sleep.time, rescue::slack_within(statistics_.report().sync.holdover_margin, sleep.time,
-                                               round_.host.least_period / rounds::kPlace));
+  beat(sleep.time, began);
   circumstances_.slept += sleep.time;
   // Any user can ring, so a ring never ends two sleeps in a row.
   const bool listens = machine_.synchronizer().sleeps_long() && !was_rung_;
@@ -197,6 +199,29 @@ rounds::Action TimingLoop::perform(const rounds::Keep& /*keep*/) {
   kept_model_ = true;
   const HostTime published = published_time();
   return machine_.on(rounds::Published{published, writer_.counter().now()});
+}
+
+void TimingLoop::beat(Nanos sleep, RawTime now) {
+  const rounds::Booker& booker = machine_.booker();
+  const Nanos crowd =
+      rescue::room_for_a_crowd(link_->shares_the_hosts_kernel() ? booker.guests_per_core() : 1);
+  pulses_.crowd.store(crowd, std::memory_order_relaxed);
+  const rescue::Deadline::Round round{.cut = was_cut(),
+                                      .sleep = sleep,
+                                      .period = booker.period(),
+                                      .promised = booker.promised_gap(),
+                                      .holdover_margin = machine_.synchronizer().holdover_margin(),
+                                      .crowd = crowd};
+  pulses_.timing.beat(sleep, deadline_.slack_after(round, now));
+}
+
+// No priority would mend a silent daemon or a slow path. The count costs a system call, so it is read only
+// after slow exchanges, and the first such round may be blamed for an earlier one's preemption.
+bool TimingLoop::was_cut() {
+  const auto is_slow = [](const ptp::Sample& sample) { return sample.round_trip() > 2 * kSyncedLimit; };
+  if (machine_.samples().empty() || !std::ranges::all_of(machine_.samples(), is_slow)) return false;
+  const long preemptions = platform::preemptions();
+  return std::exchange(preemptions_, preemptions) != preemptions;
 }
 
 void TimingLoop::count_samples() {

@@ -19,7 +19,7 @@
 #include "clock/publish/publisher.h"
 #include "common/base/handoff.h"
 #include "common/platform/stop_signal.h"
-#include "common/rescue/pulse.h"
+#include "common/rescue/deadline.h"
 #include "protocol/transport/follower.h"
 #include "protocol/transport/latest.h"
 #include "protocol/transport/unplug_guard.h"
@@ -32,7 +32,7 @@ class TimingLoop {
  public:
   // `follows_an_agent`: an earlier one had left files at the clock's path.
   TimingLoop(const Options& options, Handoff<Link>& links, clock::Publisher& writer,
-             platform::FaultPoints& faults, rescue::Pulse& pulse, bool follows_an_agent = false);
+             platform::FaultPoints& faults, rescue::Pulses& pulses, bool follows_an_agent = false);
 
   void run(const std::stop_token& stop);
 
@@ -88,6 +88,8 @@ class TimingLoop {
   void begin_round();
   void book(const rounds::Booking& booking);
   void end_round();
+  void beat(Nanos sleep, RawTime now);
+  [[nodiscard]] bool was_cut();
   void count_samples();
   void write_report(const records::GuestReport& report);
   [[nodiscard]] bool may_skim();
@@ -106,7 +108,9 @@ class TimingLoop {
   transport::GuestRegion* region_;
   clock::Publisher& writer_;
   platform::FaultPoints& faults_;
-  rescue::Pulse& pulse_;
+  rescue::Pulses& pulses_;
+  rescue::Deadline deadline_;
+  long preemptions_ = 0;
   PerPath<bool> paths_;
   // The region of the last disruption, or else the first region.
   const transport::GuestRegion* last_disrupted_;

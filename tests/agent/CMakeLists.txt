@@ -1,6 +1,10 @@
 cotime_test(agent cotime_guest cotime::cotime)
 target_compile_definitions(agent_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 
+cotime_pytest(beside_cycles live)
+add_executable(cyclic-controller cyclic_controller.cpp)
+target_link_libraries(cyclic-controller PRIVATE cotime::cotime)
+set_target_properties(cyclic-controller PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 cotime_pytest(chrony system)
 # It starves the kernel's own threads on one core, for which other tests might wait.
 cotime_pytest(dense_boot "live;long" PROCESSORS 2 RUN_SERIAL ON)

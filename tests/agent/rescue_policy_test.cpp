@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/rescue/deadline.h"
 #include "common/rescue/policy.h"
 #include "support/known_bug.h"
 
@@ -14,6 +15,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kStep = 10us;
+constexpr Nanos kSwitch = 30us;  // The thread is charged for this much of each slice, and gets nothing done.
+
+// The default periods, less a round, and the times by which the booker wants the next round to begin.
+constexpr Nanos kOwnRest = 7700us;
+constexpr Nanos kOwnPromise = 8600us;
+constexpr Nanos kSharedRest = 124'900us;
+constexpr Nanos kSharedPromise = 127'900us;
 
 struct Span {
   Nanos from;
@@ -24,6 +32,8 @@ struct Script {
   Nanos margin;
   Nanos rest = 2ms;     // The timing thread's, between two rounds.
   Nanos round = 100us;  // The CPU time of one.
+  Nanos promised = kSharedPromise;
+  std::int64_t guests_per_core = 1;
   std::function<bool(Nanos)> controller_runs = [](Nanos) { return true; };
   bool neighbours_fill_the_gaps = false;  // They leave the core only to a real-time thread.
   Span rescues_fill_the_core{};           // The neighbours', so that not even the highest boost gets it.
@@ -31,16 +41,31 @@ struct Script {
 
 struct Round {
   Nanos ended;
-  Nanos gap;    // Since the end of the one before.
+  Nanos gap;    // Since the end of the last one that was served.
   bool lifted;  // It held the controller up.
 };
 
 class ScriptedCore final : public Scheduler {
  public:
+  // Those that were served. A round that ran only in short slices was not.
   static std::vector<Round> rounds_of(const Script& script, Nanos length) {
     ScriptedCore core(script, length);
     Policy(core.pulses_, 99, core).run();
     return core.rounds_;
+  }
+
+  // Whether they were served or not.
+  static Nanos longest_between_rounds(const Script& script, Nanos length) {
+    ScriptedCore core(script, length);
+    Policy(core.pulses_, 99, core).run();
+    return std::max(core.longest_, length - core.booked_);
+  }
+
+  // For how long the threads that have no pulse were above the controller.
+  static Nanos time_for_others(const Script& script, Nanos length) {
+    ScriptedCore core(script, length);
+    Policy(core.pulses_, 99, core).run();
+    return core.others_;
   }
 
   [[nodiscard]] Pulse::Time now() const override { return Pulse::Time{1h} + elapsed_; }
@@ -52,9 +77,13 @@ class ScriptedCore final : public Scheduler {
   }
   void lend_to_all(int priority, pid_t except) override {
     if (except != kTiming) lend(kTiming, priority);
+    lifts_others_ = priority > kController;
   }
   [[nodiscard]] std::size_t boosts() const override { return boosts_.size(); }
-  void take_back_all_but(std::size_t oldest_boosts) override { boosts_.resize(oldest_boosts); }
+  void take_back_all_but(std::size_t oldest_boosts) override {
+    boosts_.resize(oldest_boosts);
+    lifts_others_ = false;
+  }
   void wake(pid_t /*thread*/) override {}
   void sleep_for(Nanos time) override { static_cast<void>(wait_until(now() + time, false)); }
   [[nodiscard]] Event wait_until(Pulse::Time time, bool /*hears_calls*/) override {
@@ -68,7 +97,8 @@ class ScriptedCore final : public Scheduler {
 
  private:
   static constexpr pid_t kTiming = 1;
-  static constexpr int kController = 70;  // Its priority.
+  static constexpr Nanos kQuickExchange = 50us;  // With the wait for the daemon.
+  static constexpr int kController = 70;         // Its priority.
 
   ScriptedCore(const Script& script, Nanos length) : script_(script), length_(length) {
     pulses_.main.promise(kTiming + 1, now() + 1h, Pulse::kUsualSlack);
@@ -78,7 +108,15 @@ class ScriptedCore final : public Scheduler {
   [[nodiscard]] int lent() const { return boosts_.empty() ? 0 : boosts_.back(); }
 
   void book_round() {
-    pulses_.timing.promise(kTiming, now() + script_.rest, slack_within(script_.margin, script_.rest));
+    longest_ = std::max(longest_, elapsed_ - std::exchange(booked_, elapsed_));
+    pulses_.crowd = room_for_a_crowd(script_.guests_per_core);
+    const Deadline::Round round{.cut = !std::exchange(served_, false),
+                                .sleep = script_.rest,
+                                .period = script_.rest,
+                                .promised = script_.promised,
+                                .holdover_margin = script_.margin,
+                                .crowd = pulses_.crowd};
+    pulses_.timing.promise(kTiming, now() + script_.rest, deadline_.slack_after(round, RawTime{elapsed_}));
     alarm_ = Pulse::alarm_time(alarm_, pulses_.timing.due(), pulses_.timing.slack());
     left_ = script_.round;
     lifted_ = false;
@@ -91,12 +129,16 @@ class ScriptedCore final : public Scheduler {
     const bool runs =
         now() >= pulses_.timing.due() && lent() >= needed && (elapsed_ < from || elapsed_ >= until);
     elapsed_ += kStep;
+    if (!runs && lifts_others_) others_ += kStep;
+    slice_ = runs ? slice_ + kStep : 0ns;
+    served_ = served_ || slice_ >= kSwitch + kQuickExchange;
     if (!runs) return;
     used_ += kStep;
     lifted_ |= controlled;
-    left_ -= kStep;
+    if (slice_ > kSwitch) left_ -= kStep;
     if (left_ > 0ns) return;
-    rounds_.push_back({elapsed_, elapsed_ - (rounds_.empty() ? 0ns : rounds_.back().ended), lifted_});
+    if (served_)
+      rounds_.push_back({elapsed_, elapsed_ - (rounds_.empty() ? 0ns : rounds_.back().ended), lifted_});
     book_round();
   }
 
@@ -105,66 +147,107 @@ class ScriptedCore final : public Scheduler {
   Pulses pulses_;
   Pulse::Time alarm_;  // Of the timing thread.
   Nanos elapsed_{};
+  Nanos booked_{};  // When the last round ended.
+  Nanos longest_{};
   Nanos used_{};
-  Nanos left_{};  // Of the present round.
+  Nanos others_{};
+  bool lifts_others_ = false;
+  Nanos left_{};   // Of the present round.
+  Nanos slice_{};  // How long the thread has had the core.
   bool lifted_ = false;
+  bool served_ = true;
+  Deadline deadline_;
   std::vector<int> boosts_;
   std::vector<Round> rounds_;
 };
 
-// The controller stops yielding at each moment of a period in turn, and so within a round too.
-Nanos longest_gap(Nanos margin) {
-  Nanos longest{};
-  for (Nanos begins = 50ms; begins < 53ms; begins += 5 * kStep) {
-    const Script script{.margin = margin, .controller_runs = [begins](Nanos time) { return time >= begins; }};
-    const std::vector<Round> rounds = ScriptedCore::rounds_of(script, 500ms);
-    for (const Round& round : rounds) longest = std::max(longest, round.gap);
-    longest = std::max(longest, 500ms - rounds.back().ended);
-  }
+Nanos longest_gap(const Script& script, Nanos length) {
+  const std::vector<Round> rounds = ScriptedCore::rounds_of(script, length);
+  Nanos longest = length - (rounds.empty() ? 0ns : rounds.back().ended);
+  for (const Round& round : rounds) longest = std::max(longest, round.gap);
   return longest;
 }
 
+std::function<bool(Nanos)> cycle_of(Nanos period, Nanos sleep, Nanos phase = {}) {
+  return [=](Nanos time) { return (time + phase) % period >= sleep; };
+}
+
+// The controller stops yielding at each moment of a period in turn, and so within a round too.
 TEST(RescuePolicy, ARoundComesWithinTheMarginWheneverAControllerStopsYielding) {
-  for (const Nanos margin : {14ms, 17ms, 20ms, 40ms, 400ms})
-    EXPECT_LT(longest_gap(margin), margin) << margin.count();
-}
-
-TEST(RescuePolicy, ARoundComesWithinAMarginOf8Ms) {
-  const Nanos gap = longest_gap(8ms);
-  EXPECT_LT(gap, 14ms);  // The manual's limit.
-  known_bug("shortest-margins-wait-for-a-gap", gap < 8ms);
-}
-
-TEST(RescuePolicy, NoMarginInterruptsAControllerOf100HzThatTakes85Percent) {
-  for (const Nanos margin : {5ms, 17ms, 20ms, 30ms, 400ms}) {
-    for (Nanos phase{}; phase < 10ms; phase += 250us) {
-      for (const bool crowded : {false, true}) {
-        const Script script{.margin = margin,
-                            .controller_runs = [phase](Nanos time) { return (time + phase) % 10ms < 8500us; },
-                            .neighbours_fill_the_gaps = crowded};
-        const std::vector<Round> rounds = ScriptedCore::rounds_of(script, 200ms);
-        EXPECT_FALSE(rounds.empty());
-        EXPECT_EQ(std::ranges::count_if(rounds, &Round::lifted), 0) << margin.count() << ' ' << phase.count();
-      }
+  for (const Nanos margin : {8ms, 14ms, 17ms, 20ms, 40ms, 400ms}) {
+    for (Nanos begins = 50ms; begins < 53ms; begins += 5 * kStep) {
+      const Script script{.margin = margin, .controller_runs = [=](Nanos time) { return time >= begins; }};
+      EXPECT_LT(longest_gap(script, 500ms), margin) << margin.count() << ' ' << begins.count();
     }
   }
 }
 
-TEST(RescuePolicy, WaitsForAControllersGapHoweverShortTheMargin) {
-  for (const Nanos margin : {30ms, 20ms, 5ms})
-    EXPECT_GE(ScriptedCore::rounds_of({.margin = margin, .rest = 1ms}, 100ms).at(0).gap, kWaitForAGap);
+// Sleeps of about kSwitch give the thread CPU time and no progress. Longer ones let rounds end, but cut them.
+void for_each_cycle(const std::function<void(const std::function<bool(Nanos)>&)>& check) {
+  for (const Nanos period : {60us, 120us, 250us, 1000us, 4000us, 10'000us}) {
+    for (const Nanos sleep :
+         {0us, 20us, 30us, 40us, 50us, 70us, 100us, 120us, 150us, 500us, 1500us, 8000us}) {
+      SCOPED_TRACE(testing::Message() << sleep.count() << " ns of " << period.count());
+      if (sleep < period) check(cycle_of(period, sleep));
+    }
+  }
+}
+
+// A round that begins in time and is then cut shows a jump too, so only the served one after it may be later.
+TEST(RescuePolicy, AnOwnOscillatorHasARoundEvery9MsBesideAnyCycle) {
+  for_each_cycle([](const auto& cycle) {
+    const Script script{
+        .margin = 1600ms, .rest = kOwnRest, .promised = kOwnPromise, .controller_runs = cycle};
+    EXPECT_LE(ScriptedCore::longest_between_rounds(script, 500ms), 9ms);
+    EXPECT_LE(longest_gap(script, 500ms), 18ms);
+  });
+}
+
+TEST(RescuePolicy, ASharedOscillatorHasARoundEvery130MsBesideAnyCycle) {
+  for_each_cycle([](const auto& cycle) {
+    const Script script{.margin = 30s, .rest = kSharedRest, .controller_runs = cycle};
+    EXPECT_LE(ScriptedCore::longest_between_rounds(script, 1s), 130ms);
+    EXPECT_LE(longest_gap(script, 1s), 260ms);
+  });
+}
+
+// Such is the margin on a steered reference. With none, the guest is on its way back from a pause.
+TEST(RescuePolicy, AShortMarginOrNoneGetsServedRoundsBesideAnyCycle) {
+  for (const Nanos margin : {350ms, 0ms}) {
+    for_each_cycle([margin](const auto& cycle) {
+      EXPECT_LE(longest_gap({.margin = margin, .rest = kOwnRest, .controller_runs = cycle}, 500ms), 70ms);
+    });
+  }
+}
+
+void expect_no_lift(const Script& script) {
+  const std::vector<Round> rounds = ScriptedCore::rounds_of(script, 400ms);
+  EXPECT_FALSE(rounds.empty());
+  EXPECT_EQ(std::ranges::count_if(rounds, &Round::lifted), 0);
+}
+
+TEST(RescuePolicy, InterruptsNoControllerThatLeavesRoomBeforeTheDeadline) {
+  for (Nanos phase{}; phase < 10ms; phase += 270us) {
+    SCOPED_TRACE(phase.count());
+    expect_no_lift({.margin = 1600ms,
+                    .rest = kOwnRest,
+                    .promised = kOwnPromise,
+                    .controller_runs = cycle_of(1ms, 500us, phase)});
+    for (const bool crowded : {false, true}) {
+      expect_no_lift({.margin = 400ms,
+                      .controller_runs = cycle_of(10ms, 1500us, phase),
+                      .neighbours_fill_the_gaps = crowded});
+    }
+  }
 }
 
 // Rounds that are far apart could miss every gap of a controller that has begun to yield again.
-TEST(RescuePolicy, WaitsForAGapAgainAfterARest) {
-  const std::vector<Round> rounds = ScriptedCore::rounds_of({.margin = 400ms, .rest = 100ms}, 600ms);
-  EXPECT_GE(rounds.size(), 3U);
-  for (const Round& round : rounds) EXPECT_GE(round.gap, 100ms + kWaitForAGap);
-}
-
-TEST(RescuePolicy, WaitsForAGapAgainFromTimeToTime) {
-  const std::vector<Round> rounds = ScriptedCore::rounds_of({.margin = 400ms, .rest = 1ms}, 600ms);
-  EXPECT_GE(std::ranges::count_if(rounds, [](const Round& round) { return round.gap >= kWaitForAGap; }), 2);
+TEST(RescuePolicy, WaitsForAGapBeforeEachTurnIfTheDeadlineAllows) {
+  const std::vector<Round> seldom = ScriptedCore::rounds_of({.margin = 400ms, .rest = 100ms}, 600ms);
+  EXPECT_GE(seldom.size(), 3U);
+  for (const Round& round : seldom) EXPECT_GE(round.gap, 100ms + kWaitForAGap);
+  const std::vector<Round> often = ScriptedCore::rounds_of({.margin = 400ms, .rest = 1ms}, 600ms);
+  EXPECT_GE(std::ranges::count_if(often, [](const Round& round) { return round.gap >= kWaitForAGap; }), 2);
 }
 
 TEST(RescuePolicy, KeepsRoundsOnTimeOnceItHasFoundAControllerThatNeverYields) {
@@ -185,25 +268,38 @@ TEST(RescuePolicy, StopsInterruptingAControllerThatHasOverrunOnce) {
 
 TEST(RescuePolicy, GivesWayOnceOtherRescuesHaveFilledTheCore) {
   const Script script{.margin = 400ms,
+                      .guests_per_core = 1000,
                       .controller_runs = [](Nanos) { return false; },
                       .neighbours_fill_the_gaps = true,
-                      .rescues_fill_the_core = {200ms, 500ms}};
+                      .rescues_fill_the_core = {400ms, 800ms}};
   std::vector<Round> rounds = ScriptedCore::rounds_of(script, 5s);
-  std::erase_if(rounds, [](const Round& round) { return round.ended < 500ms || round.gap < 20ms; });
+  std::erase_if(rounds, [](const Round& round) { return round.ended < 800ms || round.gap < 20ms; });
   EXPECT_GE(rounds.size(), 3U);
   for (const Round& round : rounds) EXPECT_GE(round.gap, 1s);
 }
 
 TEST(RescuePolicy, StopsGivingWayWhenATurnShowsAController) {
-  const std::vector<Round> rounds =
-      ScriptedCore::rounds_of({.margin = 400ms, .rescues_fill_the_core = {200ms, 500ms}}, 3s);
+  const Script script{.margin = 400ms, .guests_per_core = 1000, .rescues_fill_the_core = {500ms, 800ms}};
+  const std::vector<Round> rounds = ScriptedCore::rounds_of(script, 3s);
   EXPECT_GT(rounds.back().ended, 2900ms);
-  EXPECT_EQ(std::ranges::count_if(rounds, [](const Round& round) { return round.gap > 100ms; }), 1);
+  const auto is_long = [](const Round& round) { return round.ended > 500ms && round.gap > 100ms; };
+  EXPECT_EQ(std::ranges::count_if(rounds, is_long), 1);
+}
+
+TEST(RescuePolicy, AGuestThatIsAloneIsRescuedSoonAfterALongStallOfItsCore) {
+  EXPECT_LT(longest_gap({.margin = 400ms, .rescues_fill_the_core = {200ms, 500ms}}, 2s), 360ms);
 }
 
 TEST(RescuePolicy, DoesNotGiveWayForOneTurnInWhichTheMachineStoodStill) {
-  const Script script{.margin = 400ms, .rescues_fill_the_core = {200ms, 280ms}};
-  for (const Round& round : ScriptedCore::rounds_of(script, 2s)) EXPECT_LT(round.gap, 200ms);
+  const Script script{.margin = 400ms, .guests_per_core = 1000, .rescues_fill_the_core = {600ms, 680ms}};
+  EXPECT_LT(longest_gap(script, 2s), 400ms);
+}
+
+// Such a call does not alert the rescuer. It needs a new thread, and about a millisecond of CPU time.
+TEST(RescuePolicy, ACallAtEverybodysSocketIsServedPromptlyBesideAControllerThatNeverYields) {
+  const Script script{.margin = 30s, .rest = kSharedRest};
+  EXPECT_GE(ScriptedCore::time_for_others(script, 2s), 1ms);
+  known_bug("starved-agent-answers-no-command", ScriptedCore::time_for_others(script, 400ms) >= 1ms);
 }
 
 // The pushes are system calls of the timing thread.
@@ -226,10 +322,21 @@ TEST(PulsesAlarm, ComesForwardWhenTheSlackShrinks) {
   EXPECT_LT(Pulse::alarm_time(Pulse::alarm_time({}, due, 1s), due + 8ms, 40ms), due + 48ms);
 }
 
-TEST(RescuersSlack, GrowsInACrowdAsFarAsTheMarginAllows) {
-  for (const Nanos margin : {8ms, 20ms}) EXPECT_GE(slack_within(margin, 2ms, 24), kWaitForAGap);
-  for (const Nanos margin : {30ms, 40ms, 85ms, 400ms})
-    EXPECT_LT(2ms + slack_within(margin, 2ms, 1024) + kWaitForAGap, margin);
+// At that rate all the guests' rescues take a quarter of a core at most.
+TEST(RescuersDeadline, LeavesEachGuestOfACoreAMillisecondAsFarAsTheMarginAllows) {
+  const auto gap = [](Nanos margin, std::int64_t guests) {
+    const Deadline::Round round{.sleep = 2ms,
+                                .period = 2ms,
+                                .promised = kOwnPromise,
+                                .holdover_margin = margin,
+                                .crowd = room_for_a_crowd(guests)};
+    return round.sleep + Deadline{}.slack_after(round, {});
+  };
+  for (const std::int64_t guests : {24, 256, 1000}) {
+    for (const Nanos margin : {0ms, 1600ms}) EXPECT_GE(gap(margin, guests), guests * 1ms);
+  }
+  EXPECT_GT(gap(20ms, 24), kWaitForAGap + 2ms);
+  for (const Nanos margin : {8ms, 30ms, 40ms, 85ms, 400ms}) EXPECT_LT(gap(margin, 1024), margin);
 }
 
 }  // namespace

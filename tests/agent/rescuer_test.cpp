@@ -45,8 +45,7 @@ class Rescue : public testing::Test {
     });
   }
 
-  // Its thread shares the controller's core. From another core it would take a stall of this one for a crowd
-  // of agents, and rest for longer than the controller runs.
+  // As in a guest with one vCPU.
   [[nodiscard]] std::unique_ptr<Rescuer> rescuer_on_the_core(const Pulses& watched) const {
     std::unique_ptr<Rescuer> rescuer;
     on_the_core([&] { rescuer = std::make_unique<Rescuer>(watched, 99); }).join();
@@ -71,14 +70,13 @@ class Rescue : public testing::Test {
   }
 
   // A timing thread, which tells of the gap before each of its rounds. Start it before the rescuer.
-  [[nodiscard]] std::jthread make_rounds(Nanos margin, const std::function<void(Nanos)>& on_round,
-                                         Nanos rest = 1ms) {
+  [[nodiscard]] std::jthread make_rounds(const std::function<void(Nanos)>& on_round) {
     pulses.main.beat(1h);
-    std::jthread timing([this, margin, on_round, rest](const std::stop_token& stop) {
+    std::jthread timing([this, on_round](const std::stop_token& stop) {
       platform::prepare_timing_thread(core);
       for (auto last = Steady::now(); !stop.stop_requested();) {
-        pulses.timing.beat(rest, slack_within(margin, rest));
-        platform::sleep_for(rest);
+        pulses.timing.beat(1ms);
+        platform::sleep_for(1ms);
         const auto now = Steady::now();
         on_round(now - std::exchange(last, now));
       }
@@ -161,10 +159,22 @@ TEST_F(Rescue, DoesNotLiftAThreadOverControllersIfItGetsItsCoreWithoutThat) {
             5);  // Of 25 occasions. The rescuer may lose its own core between a look and a lift.
 }
 
+TEST_F(Rescue, LiftsAThreadFromAnotherCore) {
+  std::atomic<bool> lifted = false;
+  const std::jthread timing =
+      make_rounds([&](Nanos) { lifted = lifted || platform::own_priority() > kControllers; });
+  std::unique_ptr<Rescuer> rescuer;
+  std::jthread([&] {
+    platform::prepare_timing_thread(platform::inherited_cores().front());
+    rescuer = std::make_unique<Rescuer>(pulses, 99);
+  }).join();
+  EXPECT_TRUE(control_until(lifted));
+}
+
 TEST_F(Rescue, EndsWhenTheControllerYieldsAgain) {
   std::atomic<bool> lifted = false;
   std::atomic<int> calm_rounds = 0;
-  const std::jthread timing = make_rounds(400ms, [&](Nanos) {
+  const std::jthread timing = make_rounds([&](Nanos) {
     calm_rounds = platform::own_priority() > kControllers ? 0 : calm_rounds + 1;
     if (calm_rounds == 0) lifted = true;
   });
@@ -176,7 +186,7 @@ TEST_F(Rescue, EndsWhenTheControllerYieldsAgain) {
 
 // Such are those that save the calibration, keep the log, and answer at everybody's socket.
 TEST_F(Rescue, GivesTurnsToThreadsThatHaveNoPulse) {
-  const std::jthread timing = make_rounds(400ms, [](Nanos) {});
+  const std::jthread timing = make_rounds([](Nanos) {});
   const auto rescuer = rescuer_on_the_core(pulses);
   std::atomic<bool> lifted = false;
   std::atomic<bool> started = false;  // A thread's start may outlast the few slices that it gets.
@@ -193,7 +203,7 @@ TEST_F(Rescue, LeavesAThreadAloneWhileItHasSlack) {
   Rescuer rescuer(pulses, 99);
   std::atomic<bool> lent = false;
   const std::jthread timing = on_the_core([&] {
-    pulses.timing.beat({}, slack_within(30s, {}));
+    pulses.timing.beat({}, Pulse::kLongestSlack);
     for (const auto end = Steady::now() + 200ms; Steady::now() < end;)
       lent = lent || ::sched_getscheduler(0) != SCHED_OTHER;
   });

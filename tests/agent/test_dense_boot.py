@@ -5,6 +5,7 @@ How long that takes depends on the machine, and the benchmarks `dense` and `roun
 
 import json
 import os
+import resource
 import subprocess
 import time
 
@@ -66,7 +67,10 @@ def test_a_crowd_of_idle_guests_is_synced_within_3_s_of_its_boot(plant):
     """How many guests are too many depends on the core's speed, so the crowd grows until one is late.
     It grows in small steps, since half as many again can take ten times as long. A late crowd may overload
     the core, on which a few guests are then in HOLDOVER at almost any moment."""
-    for count in range(256, 900, 64):
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # The last crowd would leave each guest about the time that the kernel needs to start any program.
+    for count in (round(256 * (7 / 6) ** step) for step in range(17)):
         host = Plant(plant.folder / str(count), plant.regions / str(count))
         host.folder.mkdir()
         host.processes = plant.processes  # The fixture ends them after a failure.

@@ -13,14 +13,13 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import PREFIX, of_each_thread, responders_of, wait_for
 from stolen_time import StolenTime, require_quiet_machine, unless_time_was_stolen
 
 CORES = sorted(os.sched_getaffinity(0))
 WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
 SAMPLES_PER_LINE = 250
-RESCUE_NS = 13_500_000  # The rescuer's slack, its wait for a gap, and the period of the rounds.
+RESCUE_NS = 13_500_000  # Of the margin, for the rescue. A round is lifted 4.5 ms after the last one.
 # It prints a line as it begins, and one for each stall that could cost a round. No task outranks it.
 WITNESS = """import os, time
 os.write(1, b"0 0\\n")
@@ -331,7 +330,6 @@ def test_an_agent_under_a_task_that_never_yields_answers_as_promptly_as_it_is_re
 
 
 @needs_real_time
-@known_bug("starved-agent-answers-no-command")
 def test_an_agent_under_a_task_that_never_yields_answers_at_everybodys_socket_too(plant):
     def call():
         with socket.socket(socket.AF_UNIX) as client:
@@ -342,6 +340,4 @@ def test_an_agent_under_a_task_that_never_yields_answers_at_everybodys_socket_to
     with StolenTime(CORES) as stolen:
         slowest = slowest_under_a_task_that_never_yields(plant, call)
     with unless_time_was_stolen(stolen.frozen_s(), slowest - 1.1):
-        assert slowest < 1.1  # The manual's "a second" is the rescuer's longest slack. A turn follows it.
-    with the_bug():
-        assert slowest < 0.4
+        assert slowest < 1.1  # The manual's "a second". rescue_policy_test.cpp shows why.

@@ -53,8 +53,8 @@ class TimingThread : public testing::Test {
   platform::FaultPoints faults;
   Handoff<Link> links{std::make_shared<const Link>(Link::in_folder(folder / "regions", "one"))};
   clock::Publisher writer{folder / "clock", {.region = links.latest()->region_mapping()->path()}, faults};
-  rescue::Pulse pulse;
-  TimingLoop loop{options, links, writer, faults, pulse};
+  rescue::Pulses pulses;
+  TimingLoop loop{options, links, writer, faults, pulses};
   std::jthread thread{[this](const std::stop_token& stop) {
     on_timing_thread = true;
     loop.run(stop);
@@ -151,8 +151,8 @@ class BesideACycle : public testing::Test, public platform::FaultPoints {
 TEST_F(BesideACycle, TheTimingThreadBooksItsRoundsInTheSlackAndSleepsUntilThen) {
   constexpr int kEnough = 8;
   region.host.write({.timescale = kTimescale});
-  rescue::Pulse pulse;
-  TimingLoop loop{{.paths = {.ring = false, .lane = true}}, links, writer, *this, pulse};
+  rescue::Pulses pulses;
+  TimingLoop loop{{.paths = {.ring = false, .lane = true}}, links, writer, *this, pulses};
   const std::jthread thread{[&](const std::stop_token& stop) { loop.run(stop); }};
   for (int poll = 0; poll < 6000 && rounds_in_slack < kEnough; ++poll) std::this_thread::sleep_for(5ms);
   EXPECT_GE(rounds_in_slack, kEnough);

@@ -65,8 +65,8 @@ TEST_P(Unplugging, ARoundThatIsHeldUpWritesNothingIntoTheNewcomers) {
   Handoff<Link> links{std::make_shared<const Link>(Link::of_devices(devices))};
   links.latest()->region().host.write({.timescale = 1});
   clock::Publisher writer{folder / "clock", {.region = devices.region}, *this};
-  rescue::Pulse pulse;
-  TimingLoop loop{options, links, writer, *this, pulse};
+  rescue::Pulses pulses;
+  TimingLoop loop{options, links, writer, *this, pulses};
   status = &links.latest()->region().host_status;
   {
     const std::jthread timing([&](const std::stop_token& stop) { loop.run(stop); });

@@ -100,8 +100,8 @@ TEST_F(DeviceAccess, AnExchangeMakesFewAndNoneThatLocks) {
 TEST_F(DeviceAccess, TheRestOfARoundMakesFewAndNoneThatLocks) {
   member().region().host.write({.timescale = reference_.timescale()});
   clock::Publisher writer(scratch_.path() / "clock", {.region = link_.region_mapping()->path()}, *this);
-  rescue::Pulse pulse;
-  guest::TimingLoop loop({}, links_, writer, *this, pulse);
+  rescue::Pulses pulses;
+  guest::TimingLoop loop({}, links_, writer, *this, pulses);
   const AccessTrap trapped = trap();
   loop.run(stop_.get_token());
   const AccessTrap::Counts counts = trapped.counts();

@@ -70,6 +70,12 @@ int own_priority() {
   return own.sched_priority;
 }
 
+long preemptions() {
+  rusage use{};
+  ::getrusage(RUSAGE_THREAD, &use);
+  return use.ru_nivcsw;
+}
+
 void give_way() {
   if (own_priority() > 0) ::sched_yield();
 }

@@ -34,6 +34,9 @@ void take_back_priority(pthread_t thread);
 // The calling thread's real-time priority, or 0.
 [[nodiscard]] int own_priority();
 
+// How often another task has taken the core from the calling thread.
+[[nodiscard]] long preemptions();
+
 // A thread that spins calls this every few milliseconds. Under a real-time policy nothing else would let the
 // program's other threads, which have the same priority, onto its core. Under other policies it does nothing.
 void give_way();

@@ -18,6 +18,8 @@ class Pulse {
  public:
   using Time = std::chrono::steady_clock::time_point;
   static constexpr Nanos kUsualSlack = std::chrono::milliseconds{40};
+  // SYNCED is due 3 s after a pause, which the agent cannot see until it runs.
+  static constexpr Nanos kLongestSlack = std::chrono::seconds{1};
 
   explicit Pulse(Timers timers = kernels_timers()) : alarm_(timers) {}
 
@@ -26,7 +28,7 @@ class Pulse {
 
   // These are the two steps of beat(). The first gives the alarm's next time, which is seldom a new one. It
   // lies between a quarter and three quarters of the slack after `due`, so that the rescuer has the last
-  // quarter to see whether the thread gets CPU time.
+  // quarter to find the thread a gap.
   [[nodiscard]] static Time alarm_time(Time present, Time due, Nanos slack);
   void promise(pid_t thread, Time due, Nanos slack);
 
@@ -47,6 +49,8 @@ class Pulse {
 struct Pulses {
   Pulse timing;
   Pulse main;
+  // What the rescues of other guests on the same cores need: see room_for_a_crowd().
+  std::atomic<Nanos> crowd{};
 
   [[nodiscard]] std::array<const Pulse*, 2> both() const { return {&timing, &main}; }
 };

@@ -35,6 +35,7 @@ class AgentMachine {
   [[nodiscard]] const auto& spot_checks() const { return spot_checks_; }
   // The one by which the last round was booked.
   [[nodiscard]] Nanos period() const { return booker_.period(); }
+  [[nodiscard]] const Booker& booker() const { return booker_; }
 
  private:
   void follow_host(const Woke& event);

@@ -39,7 +39,7 @@ std::optional<Nanos> Booker::begin_round(const Woke& event) {
   // But a daemon that lives may publish nothing for a tick, so a shorter silence does not show its death.
   if (!std::exchange(daemon_lives_, false) && std::chrono::abs(event.now - answered_at_) >= kTick)
     return std::nullopt;
-  return longest_spin(guests() / cores_);
+  return longest_spin(guests_per_core());
 }
 
 void Booker::note_answer(const ptp::Sample& sample) {
@@ -80,6 +80,11 @@ Sleep Booker::end_round(const Published& event, const Outcome& outcome) {
   const HostTime next = next_multiple(now + std::max(soonest, rest_owed_), period_, place);
   if (unanswered) rough_.forget();  // The guest may be wrong about the time.
   return Sleep{next - now, {next, unserved_since_}};
+}
+
+Nanos Booker::promised_gap() const {
+  const Nanos period = std::max(period_, watches() ? kTick : kSlowestPeriod);
+  return period + reach_within(period) * 3 / 4;  // The rest is for the round itself.
 }
 
 void Booker::note_published(HostTime published, RawTime now) {

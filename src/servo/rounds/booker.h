@@ -30,6 +30,10 @@ class Booker {
 
   // The one by which the last round was booked.
   [[nodiscard]] Nanos period() const { return period_; }
+  // A round that begins so long after the last one has ended still shows a failure of the counter in time.
+  [[nodiscard]] Nanos promised_gap() const;
+  // Of the cores on which all may spin. A guest that watches its counter counts only what the others ask.
+  [[nodiscard]] std::int64_t guests_per_core() const { return guests() / cores_; }
 
  private:
   void note_published(HostTime published, RawTime now);

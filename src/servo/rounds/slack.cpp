@@ -13,11 +13,6 @@ constexpr int kRoundsRemembered = 64;
 // One that took longer was stalled. This limit lets it be forgotten in a second or two.
 constexpr Nanos kLongestRound{500'000};
 
-// At the default rate this is just over 1 ms, which reaches the slack of any cycle of 1 kHz or more. Two
-// rounds are then still under 9 ms apart, the time in which an unannounced jump is promised to show.
-// At the slowest rate that promise is 130 ms, which leaves about half a tick.
-constexpr Nanos reach_within(Nanos period) { return std::min(period * 2 / 15, kTick / 2); }
-
 }  // namespace
 
 Slack::Slack(const clock::CycleTable& table, RawTime now) {

@@ -24,6 +24,11 @@ constexpr Nanos kTick = sync::kDefaultPeriod;
 // The longest period that a guest chooses by itself.
 constexpr Nanos kSlowestPeriod = 16 * kTick;
 
+// How far a round may be put off. At the default rate this is just over 1 ms, which reaches the slack of any
+// cycle of 1 kHz or more. Two rounds are then still under 9 ms apart, the time in which an unannounced jump
+// is promised to show. At the slowest rate that promise is 130 ms, which leaves about half a tick.
+[[nodiscard]] constexpr Nanos reach_within(Nanos period) { return std::min(period * 2 / 15, kTick / 2); }
+
 // How long a guest rests after a round in which it spun in vain, on a crowded host. Twice this is the most
 // for one that is SYNCED.
 constexpr Nanos kRest = 8 * kTick;
