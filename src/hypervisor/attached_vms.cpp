@@ -42,7 +42,10 @@ nlohmann::json agent_seen(const LaunchRecord& launch) try {
 }
 
 // What would end the VM, or spoil its next start. Its definition may have been edited since `attach`.
-std::string hazard_of(const Domain& domain) try {
+std::string hazard_of(const Domain& domain, const LaunchRecord& launch) try {
+  if (!launch.watcher.empty() && !is_alive(launch.watcher))
+    return "its watcher cotime-watch-qemu has ended, so it cannot be saved or migrated. Shut it down and "
+           "start it";
   const Definition next(domain.next_xml);
   if (const auto devices = next.devices()) {
     require_fit(next, devices->carrier);
@@ -83,7 +86,7 @@ nlohmann::json attached_vms(Hypervisor& hypervisor, const Places& places) {
                     {"trouble", or_null(launch.trouble)},
                     {"no_stated_rate", or_null(launch.vouched ? why_unstated(launch.rate, places) : "")},
                     {"agent_seen", agent_seen(launch)},
-                    {"hazard", or_null(hazard_of(domain))}});
+                    {"hazard", or_null(hazard_of(domain, launch))}});
   }
   return rows;
 }

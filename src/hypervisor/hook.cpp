@@ -81,7 +81,10 @@ class HookSteps : Launcher {
     attempt([&] { end_launch(places_, uuid_); });  // In case libvirt missed the end of the last one.
     // From here on, QEMU finds this launch's region or zeros, and a restored guest trusts neither unchecked.
     clear_alias(devices_.region);
-    LaunchRecord record{.alias = devices_.region, .vm = definition_.name(), .starter = process_id(daemon)};
+    LaunchRecord record;
+    record.alias = devices_.region;
+    record.vm = definition_.name();
+    record.starter = process_id(daemon);
     const TscRate rate = definition_.is_kvm() ? tsc_rate(certain_tsc_hz(definition_), places_)
                                               : TscRate{.doubt = "it is emulated"};
     const std::string doubt = doubt_of_tsc(rate);
@@ -89,7 +92,8 @@ class HookSteps : Launcher {
         .vouched = doubt.empty(), .may_change_epoch = definition_.may_change_epoch(), .rate = rate};
     record.trouble = attempt([&] {
       provide_region(record, terms);
-      if (has_watcher()) start_watcher(watch_of(record.region, devices_, terms, places_));
+      if (has_watcher())
+        record.watcher = process_id(start_watcher(watch_of(record.region, devices_, terms, places_)));
     });
     // A revert would copy a saved region, and all that it vouches for, over a blank NVDIMM.
     if ((resumes || has_watcher()) && !record.trouble.empty()) {

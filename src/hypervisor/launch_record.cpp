@@ -14,7 +14,7 @@
 namespace cotime::vm {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LaunchRecord, region, alias, guest, vouched, trouble, inode,
-                                                device, vm, starter, ran, rate)
+                                                device, vm, starter, ran, rate, watcher)
 
 namespace {
 

@@ -20,6 +20,7 @@ struct LaunchRecord {
   std::string guest;  // The region's name in `cotime status`; empty if the VM could not be given one.
   bool vouched = false;
   std::string trouble;  // Why it is not vouched for.
+  std::string watcher;  // Without this process, as process_id() gives it, an nvdimm VM cannot be saved.
   // Whether or not the host may state it yet.
   TscRate rate{.doubt = "it was launched by an earlier release"};
   // Of the region's file, or 0 if it is not known. No other file gets it while QEMU has this one open.

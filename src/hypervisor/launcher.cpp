@@ -75,10 +75,7 @@ void mark_and_vouch(transport::GuestRegion& region, const fs::path& folder, cons
     const regions::FolderLock turn(folder);
     mark_region(region.host_status, folder);
   }
-  records::Launch launch{.pauses_are_marked = terms.vouched ? 1U : 0U,
-                         .may_change_epoch = terms.may_change_epoch ? 1U : 0U};
-  if (terms.vouched) apply_pass(launch, terms.rate, places);
-  region.launch.write(launch);
+  vouch(region, terms, places);
 }
 
 // The daemon serves the region meanwhile, and would take a missing header or signal for damage.
@@ -92,6 +89,13 @@ void wipe(transport::GuestRegion& region, const fs::path& path) {
 }
 
 }  // namespace
+
+void vouch(transport::GuestRegion& region, const Terms& terms, const Places& places) {
+  records::Launch launch{.pauses_are_marked = terms.vouched ? 1U : 0U,
+                         .may_change_epoch = terms.may_change_epoch ? 1U : 0U};
+  if (terms.vouched) apply_pass(launch, terms.rate, places);
+  region.launch.write(launch);
+}
 
 std::string Launcher::attempt(const std::function<void()>& step) const {
   try {

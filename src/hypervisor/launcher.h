@@ -11,6 +11,7 @@
 #include "hypervisor/launch_record.h"
 #include "hypervisor/places.h"
 #include "protocol/regions/folder_lock.h"
+#include "protocol/regions/regions.h"
 
 namespace cotime::vm {
 
@@ -54,6 +55,9 @@ class Launcher {
   Machine machine_;
   Places places_;
 };
+
+// Tells the guest of a region that has been marked for this launch.
+void vouch(transport::GuestRegion& region, const Terms& terms, const Places& places);
 
 // Why this host cannot vouch for a KVM guest whose TSC has that rate, or else nothing.
 [[nodiscard]] std::string doubt_of_host(const TscRate& rate, const Places& places);

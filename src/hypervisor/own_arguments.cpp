@@ -6,38 +6,20 @@
 #include <array>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
-#include <map>
 
 #include "common/base/errors.h"
 
 namespace cotime::vm {
 namespace {
 
-// Of a list such as "host,+invtsc,tsc-frequency=2G". A later one wins, but a minus wins over all.
-std::map<std::string, std::string> properties_of(const QemuOption& option) {
-  std::vector<std::string> parts;
-  boost::split(parts, option.value, boost::is_any_of(","));
-  std::ranges::stable_partition(parts, [](const std::string& part) { return !part.starts_with('-'); });
-  std::map<std::string, std::string> properties;
-  for (const std::string& part : parts) {
-    const std::size_t equals = part.find('=');
-    std::string key = part.substr(0, equals).erase(0, part.find_first_not_of("+-"));
-    std::ranges::replace(key, '_', '-');
-    const char* const implied = part.starts_with('-') ? "off" : "on";
-    properties[key] = equals == std::string::npos ? implied : part.substr(equals + 1);
-  }
-  return properties;
-}
-
 bool keeps_the_tsc(const QemuOption& cpu) {
-  auto properties = properties_of(cpu);
+  auto properties = cpu.properties();
   const std::string hz = properties["tsc-frequency"] + properties["tsc-freq"];
-  return std::ranges::count(std::array{"on", "yes", "true", "y"}, properties["invtsc"]) != 0 &&
-         hz.find_first_of("123456789") != std::string::npos;
+  return is_on(properties["invtsc"]) && hz.find_first_of("123456789") != std::string::npos;
 }
 
 bool allows_emulation(const QemuOption& option) {
-  auto properties = properties_of(option);
+  auto properties = option.properties();
   if (option.is({"-machine", "-M", "-accel"}) && properties.contains("accel"))
     return properties["accel"] != "kvm";
   return option.is({"-no-kvm"}) || (option.is({"-accel"}) && !properties.contains("kvm"));
@@ -55,6 +37,25 @@ bool QemuOption::is(std::initializer_list<std::string_view> names) const {
 
 bool QemuOption::mentions(std::initializer_list<std::string_view> words) const {
   return std::ranges::any_of(words, [&](auto word) { return value.find(word) != std::string::npos; });
+}
+
+std::map<std::string, std::string> QemuOption::properties() const {
+  std::vector<std::string> parts;
+  boost::split(parts, value, boost::is_any_of(","));
+  std::ranges::stable_partition(parts, [](const std::string& part) { return !part.starts_with('-'); });
+  std::map<std::string, std::string> properties;
+  for (const std::string& part : parts) {
+    const std::size_t equals = part.find('=');
+    std::string key = part.substr(0, equals).erase(0, part.find_first_not_of("+-"));
+    std::ranges::replace(key, '_', '-');
+    const char* const implied = part.starts_with('-') ? "off" : "on";
+    properties[key] = equals == std::string::npos ? implied : part.substr(equals + 1);
+  }
+  return properties;
+}
+
+bool is_on(std::string_view value) {
+  return std::ranges::count(std::array{"on", "yes", "true", "y"}, value) != 0;
 }
 
 std::vector<QemuOption> options_in(const std::vector<std::string>& arguments) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,7 +19,11 @@ struct QemuOption {
 
   [[nodiscard]] bool is(std::initializer_list<std::string_view> names) const;
   [[nodiscard]] bool mentions(std::initializer_list<std::string_view> words) const;
+  // Of a list such as "host,+invtsc,tsc-frequency=2G". A later one wins, but a minus wins over all.
+  [[nodiscard]] std::map<std::string, std::string> properties() const;
 };
+
+[[nodiscard]] bool is_on(std::string_view value);
 
 [[nodiscard]] std::vector<QemuOption> options_in(const std::vector<std::string>& arguments);
 

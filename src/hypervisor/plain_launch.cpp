@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/uuid/random_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
 #include <chrono>
@@ -11,6 +12,7 @@
 #include "common/platform/scheduling.h"
 #include "hypervisor/alias.h"
 #include "hypervisor/alias_lock.h"
+#include "hypervisor/launched_tsc.h"
 #include "hypervisor/region_files.h"
 #include "hypervisor/watch.h"
 
@@ -26,13 +28,6 @@ std::int64_t default_tsc_hz(const Places& places) {
   if (khz <= 0)
     throw BadInput("KVM does not tell this host's TSC frequency. Give --tsc-hz; `dmesg | grep tsc:` has it");
   return khz * 1000;
-}
-
-// They add to whatever -cpu says. With invtsc, QEMU saves a VM only at a fixed frequency. No emulator has
-// invtsc, so `enforce` keeps QEMU from emulating a VM that has been vouched for.
-std::vector<std::string> tsc_arguments(std::int64_t tsc_hz) {
-  return {"-global", "x86_64-cpu.invtsc=on", "-global", fmt::format("x86_64-cpu.tsc-frequency={}", tsc_hz),
-          "-global", "x86_64-cpu.enforce=on"};
 }
 
 // The region's own name may vary between launches, and may be a running QEMU's, so QEMU gets another.
@@ -54,8 +49,10 @@ void await_earlier_launches(const fs::path& alias, const Places& places) {
   }
 }
 
-// Of launches by this name, those whose watcher has been killed and whose QEMU has ended or never came.
+// Of launches by this name, those whose QEMU has ended or never came.
 void end_unused_launches(const fs::path& alias, const Places& places) {
+  clear_alias(watcher_socket({.region = alias}));
+  await_earlier_launches(alias, places);
   const auto turn = turn_among_launches(places);
   for (const auto& [uuid, record] : launches_by_uuid(places)) {
     if (record.alias == alias && users_of(record.region).empty()) end_launch(places, uuid);
@@ -72,15 +69,14 @@ void let_group_in(const Machine& machine, const LaunchRecord& record, gid_t grou
 Launched launch_in_turn(const PlainLaunch& asked, const Launcher& launcher, const Places& places) {
   const Devices& devices = launcher.machine().devices;
   const std::string& uuid = launcher.machine().uuid;
-  clear_alias(watcher_socket(devices));
-  await_earlier_launches(devices.region, places);
   end_unused_launches(devices.region, places);
 
   Launched launched{.record = {.alias = devices.region, .vm = asked.name, .starter = process_id(::getpid())},
                     .arguments = watched_arguments(devices)};
   LaunchRecord& record = launched.record;
+  std::int64_t tsc_hz = 0;
   if (exists(places.root / "dev/kvm")) {
-    const std::int64_t tsc_hz = asked.tsc_hz != 0 ? asked.tsc_hz : default_tsc_hz(places);
+    tsc_hz = asked.tsc_hz != 0 ? asked.tsc_hz : default_tsc_hz(places);
     const auto for_tsc = tsc_arguments(tsc_hz);
     launched.arguments.insert(launched.arguments.begin(), for_tsc.begin(), for_tsc.end());
     record.rate = tsc_rate(tsc_hz, places);
@@ -95,10 +91,13 @@ Launched launch_in_turn(const PlainLaunch& asked, const Launcher& launcher, cons
   const Terms terms{
       .vouched = record.trouble.empty(), .may_change_epoch = asked.may_change_epoch, .rate = record.rate};
   try {
-    launcher.provide_region(record, terms);
+    // The watcher vouches, once it has seen the QEMU.
+    launcher.provide_region(record, {.may_change_epoch = terms.may_change_epoch, .rate = terms.rate});
+    record.vouched = terms.vouched;
     if (!devices.ring.empty()) launcher.provide_ring();
     Watch watch = watch_of(record.region, devices, terms, places);
     watch.launch = uuid;
+    watch.tsc_hz = terms.vouched ? tsc_hz : 0;
     record.starter = process_id(start_watcher(watch));
     write_launch(places, uuid, record);
     if (asked.group) let_group_in(launcher.machine(), record, *asked.group);
@@ -111,6 +110,14 @@ Launched launch_in_turn(const PlainLaunch& asked, const Launcher& launcher, cons
 }
 
 }  // namespace
+
+void end_unused_launch(const fs::path& region, const Places& places) {
+  const fs::path alias = name_for_qemu(region);
+  const auto is_unused = [&](const auto& launch) {
+    return launch.second.alias == alias && users_of(launch.second.region).empty();
+  };
+  if (std::ranges::any_of(launches_by_uuid(places), is_unused)) end_unused_launches(alias, places);
+}
 
 Launched launch(const PlainLaunch& asked, const Places& places) {
   const fs::path region = regions::guest_path(asked.regions, asked.name);

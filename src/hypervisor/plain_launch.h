@@ -31,4 +31,8 @@ struct Launched {
 // Throws if the region could not be made, and then leaves nothing on which a QEMU could start.
 [[nodiscard]] Launched launch(const PlainLaunch& asked, const Places& places);
 
+// Ends a launch of that region's name which no QEMU uses, so that the name can be given a region that lasts.
+// Throws if this user may not.
+void end_unused_launch(const std::filesystem::path& region, const Places& places);
+
 }  // namespace cotime::vm

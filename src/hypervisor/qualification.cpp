@@ -46,7 +46,7 @@ void tell_running_guests(const Places& places) {
         regions::map_unchecked<transport::GuestRegion>(record.region, platform::Access::kWrite);
     auto& checksummed = mapping.as<transport::GuestRegion>().launch;
     const auto before = checksummed.read();
-    if (!before) continue;
+    if (!before || before->pauses_are_marked != 1) continue;  // Its watcher has yet to see a QEMU.
     records::Launch launch = *before;
     apply_pass(launch, record.rate, places);
     if (launch.shared_oscillator != before->shared_oscillator || launch.rate != before->rate)

@@ -15,7 +15,8 @@
 namespace cotime::vm {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Terms, vouched, may_change_epoch, rate)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Watch, region, file, socket, socket_file, renews, terms, launch, root)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Watch, region, file, socket, socket_file, renews, terms,
+                                                tsc_hz, launch, root)
 
 Watch Watch::parse(const std::string& argument) { return nlohmann::json::parse(argument).get<Watch>(); }
 

@@ -1,12 +1,14 @@
 // The watcher: a small process that stays beside one QEMU, for what no hook can do.
 //
 // QEMU's arguments name a socket, which takes one connection. So a QEMU cannot start on the region of an
-// earlier launch, and the watcher learns of its end. With the nvdimm carrier, QEMU also calls the watcher
-// after each load of saved state, and waits for the answer. See journal/nvdimm-carrier.md.
+// earlier launch, and the watcher learns which process it is, and of its end. With the nvdimm carrier, QEMU
+// also calls the watcher after each load of saved state, and waits for the answer. See
+// journal/nvdimm-carrier.md.
 #pragma once
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 
@@ -21,6 +23,8 @@ struct Watch {
   platform::FileId socket_file;  // start_watcher() fills this in.
   bool renews = false;           // The carrier is nvdimm.
   Terms terms;
+  // If it is not 0, the region is not yet vouched for, and will be only for a QEMU that keeps this frequency.
+  std::int64_t tsc_hz = 0;
   std::string launch;  // The record of a launch that ends with this QEMU, if any.
   std::filesystem::path root;
 

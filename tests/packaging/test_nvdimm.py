@@ -104,8 +104,9 @@ def test_a_vm_that_could_not_be_marked_after_a_load_neither_starts_nor_is_saved(
     assert [vms(host)["press"][key] for key in ("carrier", "vouched", "hazard")] == ["nvdimm", True, None]
 
     [watcher] = watchers(host)
-    host.run("sh", "-c", f"kill {watcher}")
+    host.run("sh", "-c", f"kill -KILL {watcher}")
     wait_for(lambda: not watchers(host), 10, "end of the watcher")
+    assert "cannot be saved or migrated" in vms(host)["press"]["hazard"]
     host.virsh("save", "press", shared / "saved", expect=1)
     host.virsh("destroy", "press")
 

@@ -156,3 +156,27 @@ def test_the_guides_commands_give_a_pmem_region_to_qemus_group(node):
     user = ["setpriv", "--reuid", 4321, "--regid", 106, "--clear-groups"] if os.geteuid() == 0 else []
     for name in ("cotime-guest-press", "qemu-cotime-guest-press"):
         host.run(*user, "test", "-w", f"/dev/shm/{name}")
+
+
+def test_provision_ends_a_launch_that_no_qemu_has_used(node):
+    """Its watcher would delete the region in ten minutes, and a second QEMU could start on it."""
+    host = node("one", days=1)
+    region = host.root / "dev/shm/cotime/guest-press"
+    type_in(host, "cotime launch press")
+    launched = region.stat().st_ino
+    host.cotime("provision", "press", "--carrier", "pmem")
+    assert not list(host.root.glob("run/cotime-vms/*.json"))
+    assert not (host.root / "dev/shm/qemu-cotime-guest-press").exists()
+    assert region.stat().st_ino != launched
+
+
+def test_a_proxmox_vm_that_is_set_up_while_it_runs_moves_as_before(node, shared):
+    """Proxmox applies the hookscript at once, and keeps the new args for the next cold start."""
+    host = node("one", days=1)
+    type_in(host, commands_in("platforms.md", "Proxmox VE")[0])
+    settings = shared / "pve/nodes/one/qemu-server/100.conf"
+    settings.parent.mkdir(parents=True)
+    settings.write_text("args: -no-hpet\nhookscript: local:snippets/cotime\n\n"
+                        "[PENDING]\nargs: -chardev socket,id=cotime-watcher\n")
+    host.run("env", "PVE_MIGRATED_FROM=two", HOOKSCRIPT, 100, "pre-start")
+    assert not has_region(host, "vm100")

@@ -12,6 +12,7 @@
 #include "hypervisor/definition.h"
 #include "hypervisor/launch_record.h"
 #include "hypervisor/marking.h"
+#include "hypervisor/plain_launch.h"
 #include "hypervisor/region_files.h"
 #include "hypervisor/watch.h"
 #include "protocol/regions/inquiry.h"
@@ -138,6 +139,7 @@ int provision(const ProvisionArguments& arguments) {
   vm::Devices devices{.carrier = vm::carrier_named(arguments.carrier)};
   const auto group = vm::group_named(arguments.group);
   const auto ring_group = arguments.ring_group.empty() ? group : vm::group_named(arguments.ring_group);
+  vm::end_unused_launch(region, {});
   vm::make_region(region, devices.carrier);
   const int result = regions::void_predecessors(vm::sought_guests(folder, arguments.name)).report("cotime");
   note_consent(region, arguments.may_change_epoch);
