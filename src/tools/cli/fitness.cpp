@@ -133,6 +133,13 @@ void check_clock(std::vector<Finding>& findings, const json& measured, const std
                           "Run `cotime doctor`, and see `cotime events`."});
       return;
     }
+    if (!measured.value("/pause/recovered_from_short"_json_pointer, true)) {
+      findings.push_back(
+          {"clock", kBroken, "it was not SYNCED 3 s after a short pause",
+           "If `cotime doctor` in the guest says that its kernel has withdrawn the TSC, boot it "
+           "with the kernel argument tsc=nowatchdog. Otherwise see `cotime events`."});
+      return;
+    }
     findings.push_back(
         {"clock", kOk,
          fmt::format("SYNCED throughout, with a bound of {}, and at most {}",

@@ -35,6 +35,9 @@ using transport::GuestRegion;
 
 constexpr Nanos kPollPeriod = 50ms;
 constexpr Nanos kPause = 2s;
+// Linux compares its TSC with kvm-clock twice a second, and excuses a difference only after a gap of over 1
+// s.
+constexpr Nanos kShortPause = 100ms;
 constexpr Nanos kRecovery = 3s;  // As promised.
 
 void rest(const platform::StopSignal& stop, Nanos time) {
@@ -185,7 +188,11 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
       region, pauser.pause ? platform::Access::kWrite : platform::Access::kRead);
   auto& shared = mapping.as<GuestRegion>();
   std::optional<qualify::Pause> pause;
-  if (pauser.pause) pause.emplace(with_mark(shared, pauser), kPause);
+  std::optional<qualify::Pause> short_pause;
+  if (pauser.pause) {
+    pause.emplace(with_mark(shared, pauser), kPause);
+    short_pause.emplace(with_mark(shared, pauser), kShortPause);
+  }
   await_synced(watch.stop, [&] { return describe_guest(shared); });
   qualify::GuestWatch watched;
   keep_polling(watch.stop, watch.span, [&] {
@@ -214,6 +221,11 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
   }
   measured["pause"] = watched.pause_results(paused);
   measured["pause"]["recovered"] = recovered;
+  if (short_pause && recovered && paused > Nanos::zero()) {
+    static_cast<void>(short_pause->run(watch.stop));
+    rest(watch.stop, kRecovery);
+    measured["pause"]["recovered_from_short"] = describe_guest(shared).at("synced");
+  }
   measured["pause"]["declared_marked"] = describe_guest(shared).value("pauses_vouched_by", "") == "operator";
   return measured;
 }

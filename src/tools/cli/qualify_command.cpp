@@ -209,7 +209,7 @@ void add_qualify_command(Command& tool) {
   auto& arguments = command.arguments<QualifyArguments>();
   arguments.subject.declare(command);
   command.flag("--host", arguments.host, "Judge this machine as a host, even if it has a clock page")
-      .option("--vm", arguments.vm, "Watch this running VM, pause it for 2 s, and record the host's pass")
+      .option("--vm", arguments.vm, "Watch this running VM, pause it twice, and record the host's pass")
       .connect(arguments.uri)
       .option("--guest", arguments.guest, "Watch this running guest, which is not libvirt's")
       .option("--pause", arguments.pause, "With --guest, a shell command that pauses it")

@@ -145,6 +145,7 @@ TEST_F(FitnessTest, EachUnfitMeasurementFailsItsOwnCheckAndEarnsNoPass) {
       {"mapping", {{"mapping", {{"load_ns", 110}, {"ordinary_load_ns", 0.5}}}}},
       {"ptp_kvm", {{"ptp_kvm", {{"offset_ns", -4000}, {"resolution_ns", 600}, {"bound_ns", 900}}}}},
       {"clock", {{"pause", {{"recovered", false}}}}},
+      {"clock", {{"pause", {{"recovered_from_short", false}}}}},
       {"clock", {{"trial_failure", "no such CPU"}}}};
   for (const auto& [link, change] : cases) {
     json measured = measure();

@@ -29,6 +29,14 @@ def test_a_guest_is_paused_and_marked_and_its_counter_runs_on(plant, pausing):
     assert plant.hosts_log("press")[-1]["cause"] == "marker"
 
 
+def test_a_guest_that_only_a_short_pause_leaves_in_holdover_fails(plant, pausing):
+    """As a VM whose kernel compares its TSC with kvm-clock. Here the second resumption stops the daemon."""
+    once = plant.folder / "once"
+    pausing[-1] = f"[ ! -e {once} ] || kill -STOP {plant.daemon.pid}; touch {once}; {pausing[-1]}"
+    pause = qualify(*pausing, expect=1)["measured"]["pause"]
+    assert (pause["recovered"], pause["recovered_from_short"]) == (True, False)
+
+
 def test_an_interrupt_does_not_leave_the_guest_paused(plant, pausing):
     run = plant.start(PREFIX / "bin/cotime", "qualify", "--seconds", 3, *pausing, stderr=subprocess.DEVNULL)
     wait_for(lambda: state_of(plant.agents["press"]) == "T", 20, "pause")
