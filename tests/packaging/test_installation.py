@@ -135,6 +135,19 @@ def restarts_one_after_the_other(host):
     await_both(host)
 
 
+def tries_the_new_release_though_it_does_without_a_standby(host):
+    host.sh("systemctl disable --now cotime-standby")
+    earlier = pid_of(host, "host")
+    host.write("/etc/cotime/host.conf.d/wrong.toml", "nonsense = 1")
+    assert "the earlier daemon goes on serving" in install(host, "new")
+    assert pid_of(host, "host") == earlier
+    host.sh("rm /etc/cotime/host.conf.d/wrong.toml")
+    assert "cotime:" not in install(host, "new")
+    assert pid_of(host, "host") not in (earlier, "0")
+    host.sh("sleep 2; ! systemctl -q is-active cotime-standby && ! systemctl -q is-enabled cotime-standby")
+    host.sh("systemctl enable --now cotime-standby")
+
+
 def test_a_host_has_its_standby_its_deputy_and_its_apparmor_line_until_the_purge(start, tmp_path):
     """The VM's time is its count of instructions, so that no stall of this machine trips a watchdog."""
     image = image_with_dpkg(tmp_path / "image", ("cotime-host", "cotime-tools", "libcotime0"))
@@ -151,6 +164,7 @@ def test_a_host_has_its_standby_its_deputy_and_its_apparmor_line_until_the_purge
     await_guests_bound(host)
     keeps_its_standby_while_the_new_daemon_fails(host)
     restarts_one_after_the_other(host)
+    tries_the_new_release_though_it_does_without_a_standby(host)
 
     host.sh(f"grep -q cotime {APPARMOR_RULES}")
     host.sh("/usr/bin/dpkg --force-depends --remove cotime-host && ! pidof cotime-host")

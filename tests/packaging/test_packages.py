@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 
-from rig import LIBRARIES, PACKAGES, SOURCE, agent_command, extract_packages, run, wait_for
+from rig import LIBRARIES, PACKAGES, SOURCE, agent_command, extract_packages, run, unpack, wait_for
 
 APPLICATION = """
 #include <cotime.h>
@@ -82,6 +82,19 @@ def test_the_standbys_service_differs_from_the_daemons_only_by_its_flag_and_in_h
     assert "ProtectSystem=strict" in standby
     assert [line.removesuffix(" --standby") for line in standby] == [
         line for line in daemon if "state" not in line.lower()]
+
+
+def test_needrestart_leaves_the_standby_running_while_it_restarts_the_daemon(root):
+    """Its own settings come first, and read the package's. The rule is then that of its main program."""
+    settings = (unpack("needrestart") / "etc/needrestart/needrestart.conf").read_text()
+    program = settings.replace("/etc/needrestart/conf.d", f"{root}/etc/needrestart/conf.d") + """
+        for my $unit (@ARGV) {
+            my $restarts = 1;
+            $unit =~ /$_/ and $restarts = $nrconf{override_rc}{$_} for keys %{$nrconf{override_rc}};
+            print "$unit " if $restarts;
+        }"""
+    units = [f"cotime-{name}.service" for name in ("host", "standby")]
+    assert run("perl", "-", *units, input=program).stdout.split() == units[:1]
 
 
 def test_the_demo_runs(root, installed, tmp_path):

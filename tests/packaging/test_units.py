@@ -1,5 +1,6 @@
 """The packaged units under Debian's systemd, in emulated VMs."""
 
+import re
 import signal
 import time
 
@@ -63,6 +64,35 @@ def test_the_daemon_outlasts_its_cpu_and_its_vms_and_shares_its_settings(image, 
     vm.sh("systemctl start cotime-source")
     look = "grep -w 'Groups:.*900' /proc/$(systemctl show -P MainPID cotime-source)/status"
     wait_for(lambda: vm.attempt(look)[1] == 0, 30, "deputy in the group")
+
+
+def test_guests_are_served_until_the_last_of_them_has_stopped_at_a_shutdown(image, start, tmp_path):
+    """Each unit stands in for a manager of guests, which takes a while to stop them."""
+    vm = Vm(start, image, tmp_path, "-icount", "shift=0,sleep=off")
+    vm.sh("echo 'sleep $2; echo $1 finds $(systemctl is-active cotime-host cotime-standby)' >/etc/stop")
+    managers = {"pve-guests": ("", 2), "pve-ha-lrm": ("", 4), "controller": ("cotime-guest.service", 6),
+                "other": ("", 15)}
+    for name, (after, seconds) in managers.items():
+        vm.write(f"/etc/systemd/system/{name}.service", "[Unit]", f"After={after}", "[Service]",
+                 "ExecStart=/bin/sleep 100000", f"ExecStop=/bin/sh /etc/stop {name} {seconds}",
+                 "StandardOutput=file:/dev/console")
+    vm.write("/etc/cotime/guest.conf.d/node.toml", 'regions = "/dev/shm/cotime"', 'name = "node"')
+    vm.write("/etc/systemd/system/cotime-guest.service.d/node.conf", "[Service]", "User=cotime")
+    vm.sh("systemctl daemon-reload")
+    vm.sh(f"systemctl start cotime-host cotime-standby cotime-guest {' '.join(managers)}")
+    vm.send("systemctl poweroff")
+    assert vm.process.wait(timeout=300) == 0
+    found = dict(re.findall(r"([\w-]+) finds (\w+ \w+)", vm.console.read_text(errors="replace")))
+    assert found == dict.fromkeys(managers, "active active") | {"other": "inactive active"}
+
+
+def test_outside_a_vm_the_agents_unit_starts_with_any_drop_in_that_the_agent_reads(image, start, tmp_path):
+    vm = Vm(start, image, tmp_path, "-cpu", "qemu64,-hypervisor",
+            "-smbios", "type=1,manufacturer=Plant,product=PC,version=1")
+    assert vm.attempt("systemd-detect-virt")[0] == "none"
+    for name, starts in {"a.toml": "yes", "a.conf": "yes", "A.TOML": "yes", "a.toml~": "no"}.items():
+        vm.sh(f"cd /etc/cotime/guest.conf.d; rm -f *; touch {name}; systemctl restart cotime-guest || true")
+        assert vm.show("cotime-guest", "ConditionResult") == starts, name
 
 
 def test_no_pause_of_the_vm_kills_the_agent(image, regions, start, tmp_path):
