@@ -662,9 +662,11 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | bug | state |
 |---|---|
 | [After a DIMM is plugged in, a restart of libvirtd ends an attached VM](plugged-memory-ends-an-attached-vm.md) | **open** |
+| [A post-copy migration loses a VM that has the `nvdimm` carrier](post-copy-loses-an-nvdimm-vm.md) | **open** |
 | [An attached ivshmem device is blank when it is plugged in again](replugged-device-is-blank.md) | **open** |
 | [A guest's boot brings back PCI devices that the user has removed](rescan-brings-back-removed-devices.md) | **open** |
 | [A real-time guest that has been restored hangs at power-off](restored-real-time-guest-hangs-at-its-end.md) | **open** |
+| [A VM that has never been let run counts as a broken guest](unused-launch-is-a-broken-guest.md) | **open** |
 | [`detach` leaves PCI controllers behind](detach-leaves-controllers.md) | **proved limit** |
 | [The `<clock>` that `attach` adds fails libvirt's schema](added-clock-fails-the-schema.md) | fixed |
 | [`attach` mispredicts a VM's addresses and slots, and the VM no longer starts](addresses-and-slots-are-mispredicted.md) | fixed |
@@ -687,13 +689,16 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [The daemon's user cannot provision once root has](daemons-user-cannot-provision-after-root.md) | fixed |
 | [One damaged launch record cost every VM its region](damaged-record-blanks-every-vm.md) | fixed |
 | [A launch that never ran kept its VM's name, so `mark NAME` marked nobody](dead-launch-keeps-its-name.md) | fixed |
+| [No command said that an `nvdimm` VM had lost its watcher](dead-watcher-is-no-hazard.md) | fixed |
 | [The agent crashed its guest's kernel by mapping /dev/dax a moment too early](early-mapping-crashes-the-guests-kernel.md) | fixed |
 | [`parted -l` hangs in a real-time guest that has been restored](flush-hangs-in-a-restored-real-time-guest.md) | fixed |
 | [Freezing a real-time guest's file systems stops its agent](freeze-stops-a-real-time-agent.md) | fixed |
 | [Full shared memory crashed the QEMU of a restored real-time guest](full-shared-memory-kills-qemu.md) | fixed |
+| [A guest's kernel gave up its TSC after a move or a short pause](guests-kernel-gives-up-its-tsc-at-a-move.md) | fixed |
 | [The guest's sleep hook leaves readers their bound if region, agent and daemon are all gone](guests-sleep-hook-misses-a-deleted-region.md) | fixed |
 | [The libvirt hook takes time in the square of a definition's length](hook-takes-minutes-on-a-long-definition.md) | fixed |
 | [The hook vouches for a VM whose `invtsc` was edited away](hook-vouches-for-a-vm-that-lost-invtsc.md) | fixed |
+| [A Proxmox VM that was set up while it ran could not be migrated](hookscript-refuses-a-vm-that-was-set-up-while-it-ran.md) | fixed |
 | [The host's udev rule and sleep hook missed a libvirt VM whose region had been renamed](hosts-hooks-miss-a-renamed-region.md) | fixed |
 | [A hung mount hung the hook and `provision --remove`](hung-mount-hangs-the-hook.md) | fixed |
 | [A `detach --xml` that is killed leaves a file with a hard link torn](killed-detach-tears-a-linked-file.md) | fixed |
@@ -708,7 +713,10 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Where /dev/shm has no access control lists, no VM gets its region](no-alias-without-access-lists.md) | fixed |
 | [The NUMA cell of 0.4.0 stays if the VM was resized](old-cell-outlives-a-resize.md) | fixed |
 | [A VM's own `-cpu` takes away `invtsc` and the fixed frequency, and `attach` exits 0](own-cpu-argument-undoes-attach.md) | fixed |
+| [A VM's own `-cpu` overrode its launch, and the host still vouched](own-cpu-undoes-a-launch.md) | fixed |
 | [`attach` refuses a `<pcihole64>` of 0, and takes one of nearly 3 TiB that leaves no room](pci-hole-is-misjudged.md) | fixed |
+| [`cotime provision` handed out the region of a launch that no QEMU had used](provision-hands-out-a-launchs-region.md) | fixed |
+| [An NVDIMM that was provisioned for another user's QEMU could never be restored](provisioned-nvdimm-of-another-user-cannot-load.md) | fixed |
 | [`cotime qualify` in a guest passed though the daemon crashed during the watch](qualify-in-a-guest-misses-a-crash.md) | fixed |
 | [A VM that is migrated or saved during the pause of `qualify` stays paused](qualify-leaves-a-moved-vm-paused.md) | fixed |
 | [`cotime qualify --vm` can leave its VM paused](qualify-leaves-the-vm-paused.md) | fixed |
@@ -731,6 +739,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [`cotime vms` names no risk when another device is given the slot of cotime's](taken-slot-is-no-hazard.md) | fixed |
 | [Two VMs with like names and UUIDs got one region](two-vms-get-one-region.md) | fixed |
 | [A typo in a drop-in stops the sleep hook, so readings after a suspend are SYNCED and wrong](typo-stops-sleep-hook.md) | fixed |
+| [Stopping QEMU's unit left its VM on the host as a broken guest](units-stop-kills-the-watcher.md) | fixed |
 | [A running VM whose ivshmem devices are unplugged loses its region to another VM's start](unplugged-vm-passes-for-abandoned.md) | fixed |
 | [A VM whose devices are unplugged passes for one with no region](unplugged-vm-passes-for-one-with-no-region.md) | fixed |
 | [A hung agent that woke after the sleep hook gave readers a bound again](woken-agent-gives-a-bound-before-a-suspend.md) | fixed |
@@ -763,7 +772,9 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [The way back from 0.8.0 to 0.7.0 can stop the time, and says nothing](way-back-to-0-7-0-stops-the-time.md) | **open** |
 | [An upgrade from 0.5.0 finishes unasked, or not when asked](any-stop-finishes-the-upgrade.md) | fixed |
+| [On bare metal, a drop-in that ends in `.conf` did not start the agent](conf-drop-in-does-not-start-the-agent.md) | fixed |
 | [A state disk that begins to fail during a unit's start, or after a refused one, blocked the next](disk-that-fails-during-a-start-blocks-the-next.md) | fixed |
 | [After going back to 0.4.0, `detach` leaves arguments behind and shrinks `<maxMemory>`](earlier-release-detaches-by-half.md) | fixed |
 | [systemd starts neither program while its state disk gives errors, or is missing](failed-disk-blocks-a-start-under-systemd.md) | fixed |
@@ -780,6 +791,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A unit that starts on a read-only disk never writes to it again](mended-disk-stays-read-only.md) | fixed |
 | [At a boot without the state folder's device, the units start 90 s late](missing-disk-delays-a-boot.md) | fixed |
 | [A packaged program could save nothing after a moved state folder was restored](moved-state-folder-cannot-be-restored.md) | fixed |
+| [An upgrade of libc restarted daemon and standby together](needrestart-restarts-daemon-and-standby-together.md) | fixed |
 | [After its state folder is restored or deleted, the packaged agent can save nothing until it is restarted](packaged-state-folder-cannot-be-restored.md) | fixed |
 | [A power cut after the installation loses the AppArmor line](power-cut-loses-the-apparmor-line.md) | fixed |
 | [After a purge, AppArmor keeps an attached VM from starting](purge-keeps-attached-vms-from-starting.md) | fixed |
@@ -787,10 +799,12 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A failing disk stopped a packaged program, and a restore raced its restart](restart-races-a-restore.md) | fixed |
 | [An application that restarts misses the kept release](sandbox-misses-the-kept-release.md) | fixed |
 | [After going back to 0.5.0 and forward, the daemon cannot ask ptp4l](second-upgrade-leaves-ptp4l-unasked.md) | fixed |
+| [A shutdown stopped daemon and standby under every guest that was not libvirt's](shutdown-stops-the-time-under-other-managers.md) | fixed |
 | [The packaged slice took real-time priority from the machine's other services](slice-takes-real-time-from-controllers.md) | fixed |
 | [A page that is lost just before the upgrade from 0.4.0 lets the clock start afresh](upgrade-after-a-lost-page-starts-afresh.md) | fixed |
 | [In the upgrade from 0.6.0, a small fault of a steered reference goes unseen](upgrade-checks-the-reference-coarsely.md) | closed with the code for older releases |
 | [A step of the upgrade dropped a VM's consent and carrier](upgrade-step-drops-options.md) | fixed |
+| [On a host with no standby, an upgrade that could not run ended the daemon](upgrade-without-a-standby-ends-the-daemon.md) | fixed |
 | [After the upgrade from 0.5.0, the clock begins below the old readers](upgraded-clock-begins-below-old-readers.md) | fixed |
 | [After the way back to 0.3.0, the daemon may not start](way-back-lacks-its-settings.md) | fixed |
 | [The guide's way back to 0.5.0 lacks two steps](way-back-lacks-two-steps.md) | fixed |
