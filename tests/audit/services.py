@@ -65,12 +65,15 @@ class Chronyd(Service):
     def take(self):
         request, asker = self.socket.recvfrom(4096)
         now, tracking = now_ns(), request[5] == 33
-        reply = bytearray([6, 2, 0, 0, 0, request[5], 0, 5 if tracking else 3]).ljust(len(request), b"\0")
+        kind = {15: 3, 33: 5, 34: 6}[request[5]]
+        reply = bytearray([6, 2, 0, 0, 0, request[5], 0, kind]).ljust(len(request), b"\0")
         reply[16:20] = request[8:12]
         if tracking:
             struct.pack_into(">I", reply, 28, source_id(now))
             struct.pack_into(">H", reply, 52, STRATUM)
             struct.pack_into(">I", reply, 72, 1 << 16)
+        elif kind == 6:
+            struct.pack_into(">I", reply, 52, 64)  # So many samples show that its first steps are over.
         else:
             reply[59] = source_state(now) != LOST  # Whether the selected source answers its polls.
         if source_state(now) != SILENT:

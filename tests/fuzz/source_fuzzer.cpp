@@ -17,7 +17,7 @@ class TimeDaemon final : public host::Peer {
     std::ranges::copy(request, reply.begin());
     if (request[0] == 6) {
       reply[1] = 2;
-      reply[7] = request[5] == 33 ? 5 : 3;
+      reply[7] = request[5] == 15 ? 3 : request[5] - 28;
       reply[59] = 1;
     } else {
       reply[46] = 2;

@@ -18,13 +18,6 @@ constexpr const char* kUsualPtp4lSocket = "/run/ptp4l";
 using Ptp4lNumber = std::uint8_t;
 constexpr Ptp4lNumber kUsualPtp4l = 0;
 
-struct PtpAnswer {
-  // kFollowing while samples come, and kUnknown while the next is awaited. In both it names the grandmaster.
-  records::TimeSource source;
-  std::uint64_t clock_accuracy = 0;
-  std::uint64_t only_measures = 0;  // 1 if its servo steers no clock.
-};
-
 class Ptp4lAsker {
  public:
   // `deputy` is empty if there is none.

@@ -1,6 +1,7 @@
 #include "daemon/utc/socket_peer.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <netinet/in.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -13,7 +14,8 @@ namespace cotime::host {
 
 bool is_there(const std::string& path) { return ::access(path.c_str(), F_OK) == 0 || errno == EACCES; }
 
-SocketPeer::SocketPeer(const std::string& path, std::string own) : own_(std::move(own)) {
+SocketPeer::SocketPeer(const std::string& path, const std::string& own)
+    : own_(own.empty() ? own : fmt::format("{}.{}.sock", own, ::getpid())) {
   if (const auto address = platform::SocketAddress::of(path)) connect(address->get(), address->size());
 }
 

@@ -18,8 +18,8 @@ namespace cotime::host {
 // Each dialogue has a socket of its own, so that no late reply passes for a fresh one.
 class SocketPeer final : public Peer {
  public:
-  // The replies come to the path `own`, if that is given.
-  explicit SocketPeer(const std::string& path, std::string own = "");
+  // If `own` is given, the replies come to a path that begins so, and that no other process uses.
+  explicit SocketPeer(const std::string& path, const std::string& own = "");
   explicit SocketPeer(std::uint16_t loopback_port);
   SocketPeer(const SocketPeer&) = delete;
   SocketPeer& operator=(const SocketPeer&) = delete;

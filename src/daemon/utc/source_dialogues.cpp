@@ -130,6 +130,16 @@ struct ChronyCommand {
     const std::array<std::uint8_t, 10> start{6, 2, 0, 0, 0, request, 0, reply, 0, 0};
     return answer.size() >= size && std::equal(start.begin(), start.end(), answer.begin());
   }
+
+  [[nodiscard]] static bool has_status(const Datagram& answer, std::uint16_t status) {
+    return answer.size() >= 10 && endian::load_big_u16(&answer[8]) == status;
+  }
+
+  // Of an answer that has not succeeded. `opencommands` can close the port to single commands.
+  [[nodiscard]] static ChronyReport failure(const Datagram& answer) {
+    constexpr std::uint16_t kUnauthorized = 2;
+    return {{has_status(answer, kUnauthorized) ? SourceState::kUnreachable : SourceState::kBadReply}};
+  }
 };
 
 // Seconds, as a signed exponent of 7 bits and a signed fraction of 25.
@@ -138,23 +148,45 @@ double nanoseconds_at(const std::uint8_t* field) {
   return std::ldexp((word << 7) >> 7, (word >> 25) - 25) * 1e9;
 }
 
+struct Selection {
+  ChronyReport report;
+  std::uint32_t index = 0;
+  double last_sample_ns = 0;  // How far the clock was ahead of this source alone.
+};
+
 // `tracking` goes on naming a server that has stopped answering, so only the list of sources tells.
-ChronyReport selected_source(Peer& chronyd) {
+Selection selected_source(Peer& chronyd) {
   constexpr ChronyCommand kSourceData{15, 3, 76};
   constexpr std::uint16_t kNoSuchSource = 4;
   constexpr std::uint16_t kReferenceClock = 2;
   Datagram reply;
   for (std::uint32_t index = 0; index < kMostReplies; ++index) {
-    if (!kSourceData.put(chronyd, index, reply)) return {{SourceState::kSilent}};
-    if (reply.size() >= 10 && endian::load_big_u16(&reply[8]) == kNoSuchSource) return {{SourceState::kLost}};
-    if (!kSourceData.succeeded(reply)) break;
+    if (!kSourceData.put(chronyd, index, reply)) return {{{SourceState::kSilent}}};
+    if (ChronyCommand::has_status(reply, kNoSuchSource)) return {{{SourceState::kLost}}};
+    if (!kSourceData.succeeded(reply)) return {ChronyCommand::failure(reply)};
     const bool selected = endian::load_big_u16(&reply[52]) == 0;
     const bool reachable = endian::load_big_u16(&reply[58]) != 0;
     if (!selected) continue;
-    return {.source = {reachable ? SourceState::kFollowing : SourceState::kLost},
-            .is_reference_clock = endian::load_big_u16(&reply[54]) == kReferenceClock};
+    return {{.source = {reachable ? SourceState::kFollowing : SourceState::kLost},
+             .is_reference_clock = endian::load_big_u16(&reply[54]) == kReferenceClock},
+            index,
+            nanoseconds_at(&reply[68])};
   }
-  return {{SourceState::kBadReply}};
+  return {{{SourceState::kBadReply}}};
+}
+
+// A chronyd that keeps these figures to itself shows no history.
+ChronyReport with_history(ChronyReport report, Peer& chronyd, std::uint32_t index) {
+  constexpr ChronyCommand kSourceStatistics{34, 6, 84};
+  constexpr std::size_t kHeader = 28;
+  Datagram reply;
+  if (!kSourceStatistics.put(chronyd, index, reply)) return {{SourceState::kSilent}};
+  if (reply.size() < kHeader) return {{SourceState::kBadReply}};
+  if (kSourceStatistics.succeeded(reply) &&
+      (endian::load_big_u32(&reply[52]) >= kSamplesOfFirstSteps ||
+       std::chrono::seconds{endian::load_big_u32(&reply[60])} >= kFirstStepsLast))
+    report.has_history = 1;
+  return report;
 }
 
 }  // namespace
@@ -217,28 +249,33 @@ ChronyReport ask_chronyd(Peer& chronyd) {
   constexpr ChronyCommand kTracking{33, 5, 104};
   constexpr std::uint32_t kItself = 0x7F7F0101;  // With the directive `local`.
   constexpr std::uint16_t kUnsynchronized = 3;
-  const ChronyReport selected = selected_source(chronyd);
+  const auto [selected, index, last_sample_ns] = selected_source(chronyd);
   if (selected.source.state != SourceState::kFollowing) return selected;
   Datagram reply;
   if (!kTracking.put(chronyd, 0, reply)) return {{SourceState::kSilent}};
-  if (!kTracking.succeeded(reply)) return {{SourceState::kBadReply}};
+  if (!kTracking.succeeded(reply)) return ChronyCommand::failure(reply);
   const std::uint32_t id = endian::load_big_u32(&reply[28]);
   if (id == kItself || endian::load_big_u16(&reply[54]) >= kUnsynchronized) return {{SourceState::kLost}};
   // chronyd measures against the time that the clock will show once it has slewed. Each measurement is then
   // added to what is left to slew, so their sum would count it twice.
   const double unslewed = -nanoseconds_at(&reply[68]);
   const double measured = nanoseconds_at(&reply[72]);
-  const double offset = std::abs(unslewed) > std::abs(measured) ? unslewed : measured;
+  // Both are against the mean of all the sources that it combines. A server's root distance covers the
+  // difference, but a reference clock has next to none.
+  const double from_selected = selected.is_reference_clock ? last_sample_ns + unslewed : 0;
+  const double offset =
+      std::ranges::max({measured, unslewed, from_selected}, {}, [](double each) { return std::abs(each); });
   const double distance = std::abs(nanoseconds_at(&reply[92])) / 2 + std::abs(nanoseconds_at(&reply[96]));
   if (std::abs(offset) >= 0x1p63 || distance >= 0x1p63) return {{SourceState::kBadReply}};
   const double gain_ppm = nanoseconds_at(&reply[80]) / 1e9;
-  return {{.state = SourceState::kFollowing,
-           .id = id,
-           .clock_class = endian::load_big_u16(&reply[52]),
-           .offset = Nanos{std::llround(offset)}},
-          std::abs(gain_ppm) <= kKernelSteering * 1e6 ? -gain_ppm : NAN,
-          selected.is_reference_clock,
-          Nanos{std::llround(distance)}};
+  const ChronyReport report{.source = {.state = SourceState::kFollowing,
+                                       .id = id,
+                                       .clock_class = endian::load_big_u16(&reply[52]),
+                                       .offset = Nanos{std::llround(offset)}},
+                            .lasting_ppm = std::abs(gain_ppm) <= kKernelSteering * 1e6 ? -gain_ppm : NAN,
+                            .is_reference_clock = selected.is_reference_clock,
+                            .root_distance = Nanos{std::llround(distance)}};
+  return report.is_reference_clock ? report : with_history(report, chronyd, index);
 }
 
 }  // namespace cotime::host

@@ -43,14 +43,30 @@ struct PtpReport {
   Nanos sync_interval{};            // As the port is set, which need not be as its master is.
 };
 
+// What one ptp4l, and its deputy, answer.
+struct PtpAnswer {
+  // kFollowing while samples come, and kUnknown while the next is awaited. In both it names the grandmaster.
+  records::TimeSource source;
+  std::uint64_t clock_accuracy = 0;
+  std::uint64_t only_measures = 0;  // 1 if its servo steers no clock.
+};
+
+// chronyd does not tell whether it may still step the clock. The guide to cells lets it for 30 updates, at
+// polls of up to 4 s, and the first update takes several samples. Distributions allow three updates.
+constexpr std::uint32_t kSamplesOfFirstSteps = 40;
+constexpr Nanos kFirstStepsLast = kSamplesOfFirstSteps * std::chrono::seconds{4};
+
+// A deputy sends it as it is, so it keeps its layout.
 struct ChronyReport {
   records::TimeSource source;
   double lasting_ppm = NAN;         // The steering that it will keep once it has slewed.
   bool is_reference_clock = false;  // The source is a device or a program on this host, not a server.
+  std::uint8_t has_history = 0;     // 1 if its samples of that server outlast its first steps.
   Nanos root_distance{};            // Half of the delay to the primary clock, plus the dispersion.
 };
 
-// Each gives kSilent if the peer fails, and takes a bounded number of replies.
+// Each gives kSilent if the peer fails, and takes a bounded number of replies. A chronyd that refuses the
+// questions is kUnreachable.
 [[nodiscard]] PtpReport ask_ptp4l(Peer& ptp4l, PtpDomain domain);
 [[nodiscard]] ChronyReport ask_chronyd(Peer& chronyd);
 

@@ -86,7 +86,8 @@ bool SystemClockModel::add(const SystemClockSample& sample, const KernelReport& 
   const Nanos half = (sample.after - sample.before) / 2;
   const HostTime at = sample.before + half;
   follow_reference(at, timescale);
-  translation_.standing = kernel.standing;
+  translation_.standing = kernel.word.standing;
+  if (kernel.awaits_first_steps && limit_ppm_) translation_.limit = SteeringLimit::kSuspended;
 
   if (may_be_either_side_of_a_leap(sample, kernel)) return false;
   const bool tai_is_continuous = follow_calendar(sample, kernel.calendar);
@@ -100,7 +101,7 @@ bool SystemClockModel::add(const SystemClockSample& sample, const KernelReport& 
     restart_proof(point);
     begin_after_break(point);
   } else {
-    add_after_last(point, tai_is_continuous);
+    add_after_last(point, tai_is_continuous, kernel.broke_limit);
   }
   last_ = point;
 
@@ -109,7 +110,7 @@ bool SystemClockModel::add(const SystemClockSample& sample, const KernelReport& 
   segment.flags = (segment.flags & ~records::Segment::kLeapInDoubt) | doubt;
   const bool has_served_hold_down =
       translation_.limit == SteeringLimit::kSuspended && at - kept_since_ >= hold_down_;
-  if (has_served_hold_down) translation_.limit = SteeringLimit::kInForce;
+  if (has_served_hold_down && !kernel.awaits_first_steps) translation_.limit = SteeringLimit::kInForce;
   bound_future(point);
   return !is_first;
 }
@@ -129,9 +130,9 @@ void SystemClockModel::follow_reference(HostTime at, std::uint64_t timescale) {
 }
 
 // Joins the point to the last one, unless something may have happened between them that no line can bound.
-void SystemClockModel::add_after_last(const OffsetAt& point, bool tai_is_continuous) {
+void SystemClockModel::add_after_last(const OffsetAt& point, bool tai_is_continuous, bool broke_limit) {
   const double hidden = hidden_step(point);
-  const bool was_only_steered = check_steering(point);
+  const bool was_only_steered = check_steering(point, broke_limit);
   const bool was_watched = point.at - last_->at <= records::kLongestUnwatched;
   if (!tai_is_continuous || !was_only_steered || !was_watched) return begin_after_break(point);
 
@@ -142,11 +143,15 @@ void SystemClockModel::add_after_last(const OffsetAt& point, bool tai_is_continu
 }
 
 // False if the clock has been stepped since the last sample, or has broken a limit that readers relied on.
-bool SystemClockModel::check_steering(const OffsetAt& point) {
+bool SystemClockModel::check_steering(const OffsetAt& point, bool broke_limit) {
   const double most_steered = kKernelSteering * real(point.at - last_->at) + point.error + last_->error;
   const bool stepped = std::abs(real(point.offset - last_->offset)) > most_steered;
   // The proof takes the point even while the limit is suspended, since it must show when that can end.
-  if (keeps_limit(point) || !limit_in_force()) return !stepped;
+  if (keeps_limit(point, broke_limit)) return !stepped;
+  if (!limit_in_force()) {
+    hold_down_ = std::max(hold_down_, kLimitSpan);
+    return !stepped;
+  }
   note_breach(point.at);
   // A step breaks the limit too, but says nothing of how the clock is steered. So it is not counted here.
   if (!stepped && !just_set_) ++translation_.breaches;
@@ -228,8 +233,8 @@ void SystemClockModel::restart_proof(const OffsetAt& point) {
   kept_since_ = point.at;
 }
 
-bool SystemClockModel::keeps_limit(const OffsetAt& point) {
-  if (!limit_ppm_ || (proof_.add(bracket_of(point)) && proof_.end_round())) return true;
+bool SystemClockModel::keeps_limit(const OffsetAt& point, bool broke_limit) {
+  if (!limit_ppm_ || (!broke_limit && proof_.add(bracket_of(point)) && proof_.end_round())) return true;
   restart_proof(point);
   return false;
 }

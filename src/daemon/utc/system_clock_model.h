@@ -11,6 +11,7 @@
 
 #include "common/base/kernel_clocks.h"
 #include "common/platform/system_clock.h"
+#include "daemon/utc/time_daemon.h"
 #include "protocol/records/translation.h"
 #include "servo/sync/proof.h"
 
@@ -28,10 +29,12 @@ struct SystemClockSample {
 };
 
 struct KernelReport {
-  records::Standing standing;
+  KernelWord word;
   records::Calendar calendar;
   std::uint64_t may_leap = 1;  // At the end of this day. 0 only if the kernel rules that out.
-  Nanos ntp_clients_error{};   // As TimeDaemon gives it.
+  // These two keep the limit from being in force.
+  bool awaits_first_steps = false;  // As SourceWord says.
+  bool broke_limit = false;         // By the rates that the kernel states.
 };
 
 [[nodiscard]] bool may_leap_today(const platform::SystemClock::Discipline& discipline);
@@ -77,8 +80,8 @@ class SystemClockModel {
   };
 
   void follow_reference(HostTime at, std::uint64_t timescale);
-  void add_after_last(const OffsetAt& point, bool tai_is_continuous);
-  [[nodiscard]] bool check_steering(const OffsetAt& point);
+  void add_after_last(const OffsetAt& point, bool tai_is_continuous, bool broke_limit);
+  [[nodiscard]] bool check_steering(const OffsetAt& point, bool broke_limit);
   void begin_after_break(const OffsetAt& point);
   [[nodiscard]] std::uint64_t doubt_of_leap(const SystemClockSample& sample);  // As a segment's flag.
   [[nodiscard]] bool leap_is_due(const SystemClockSample& sample) const;
@@ -86,7 +89,7 @@ class SystemClockModel {
                                                   const KernelReport& kernel) const;
   [[nodiscard]] bool has_leapt(const SystemClockSample& sample) const;
   [[nodiscard]] bool follow_calendar(const SystemClockSample& sample, const records::Calendar& announced);
-  [[nodiscard]] bool keeps_limit(const OffsetAt& point);
+  [[nodiscard]] bool keeps_limit(const OffsetAt& point, bool broke_limit);
   [[nodiscard]] double hidden_step(const OffsetAt& point) const;
   void restart_proof(const OffsetAt& point);
   [[nodiscard]] sync::Bracket bracket_of(const OffsetAt& point) const;

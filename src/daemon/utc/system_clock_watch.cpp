@@ -40,6 +40,7 @@ WritersStart daemons_start(const Options& options, const Reference& reference) {
     state.counter = UtcDropoutCounter{last->counter.dropouts()};
     state.counter.inherit(last->published);
     state.model.inherit(last->published, *setting);
+    state.published = last->published;
     start.has_inherited = true;
   } else {
     state.counter = UtcDropoutCounter{UtcDropouts{.first_daemon = random_word()}};
@@ -54,6 +55,8 @@ SystemClockWatch::SystemClockWatch(const Options& options, const Reference& refe
                                    platform::FaultPoints& faults, std::shared_ptr<SourceAnswers> answers)
     : writer_state_{options.role, options.steering_limit_ppm, reference, faults.system_clock(),
                     std::move(answers)} {
+  if (options.reference == "raw" && options.steering_limit_ppm > 0)
+    stated_rates_.emplace(options.steering_limit_ppm);
   const WritersStart start =
       options.role == Role::kDaemon ? daemons_start(options, reference) : WritersStart{};
   for (std::size_t number = 0; number < kResponders; ++number)
@@ -67,7 +70,7 @@ SystemClockWatch::SystemClockWatch(const Options& options, const Reference& refe
   logged_dropouts_ = count > 0 && dropouts.numbered(count).length == kUnbounded ? count - 1 : count;
   if (!writer_state_.answers->read()) {
     const auto program = reference.news().notes->time_daemon.read();
-    writer_state_.answers->write({{.program = program.value_or(records::SourceProgram::kNone)}});
+    writer_state_.answers->write({.expected = program.value_or(records::SourceProgram::kNone)});
   }
   tend();
 }
@@ -97,10 +100,11 @@ void SystemClockWatch::tend() {
   if (since_boot - read_clock(CLOCK_MONOTONIC) >
       std::exchange(most_slept_, since_boot - asked_ + kSamplePeriod))
     time_daemon_.note_suspend();
-  if (const auto answer = writer_state_.answers->read()) time_daemon_.hear(answer->source);
-  writer_state_.kernel.write({time_daemon_.standing(discipline, read_clock(CLOCK_MONOTONIC) - last_asked),
-                              calendar_of(discipline), may_leap_today(discipline) ? 1U : 0U,
-                              time_daemon_.ntp_clients_error()});
+  writer_state_.kernel.write(
+      {.word = time_daemon_.word(discipline, read_clock(CLOCK_MONOTONIC) - last_asked),
+       .calendar = calendar_of(discipline),
+       .may_leap = may_leap_today(discipline) ? 1U : 0U,
+       .broke_limit = stated_rates_ && stated_rates_->breaks_limit(discipline, asked_)});
   if (writer_state_.role == Role::kDaemon) log_alarms();
 }
 
@@ -110,11 +114,13 @@ void SystemClockWatch::log_alarms() {
   if (now->steps != logged_.steps) spdlog::warn("the system clock stepped, and UTC and TAI with it");
   const bool suspended = now->limit == records::SteeringLimit::kSuspended;
   if (suspended != (logged_.limit == records::SteeringLimit::kSuspended)) {
-    if (suspended) {
+    if (SourceWord{now->source, now->quality}.awaits_first_steps()) {
+      spdlog::info("UTC and TAI hold over until the time daemon has settled on its source");
+    } else if (suspended) {
       spdlog::error(
           "the system clock broke steering_limit_ppm; UTC and TAI hold over until it is kept again");
     } else {
-      spdlog::info("the system clock keeps steering_limit_ppm again");
+      spdlog::info("the system clock keeps steering_limit_ppm");
     }
   }
   const UtcDropouts dropouts = utc_dropouts();

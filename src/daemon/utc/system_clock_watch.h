@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/platform/fault_points.h"
+#include "daemon/utc/stated_rates.h"
 #include "daemon/utc/time_daemon.h"
 #include "daemon/utc/translation_writer.h"
 
@@ -15,7 +16,7 @@ namespace cotime::host {
 class SystemClockWatch {
  public:
   // What is written to `answers` is passed on to the guests. If that has none yet, it gets an answer 0, which
-  // names the program that the last daemon asked.
+  // names the program that the last daemon expected.
   SystemClockWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults,
                    std::shared_ptr<SourceAnswers> answers);
 
@@ -55,6 +56,8 @@ class SystemClockWatch {
   std::vector<std::unique_ptr<Writer>> writers_;  // As many as there are responders.
   records::Translation logged_;
   TimeDaemon time_daemon_;
+  std::optional<StatedRates>
+      stated_rates_;                 // If the limit is on the system clock's rate against the raw one.
   Nanos most_slept_ = Nanos::max();  // Since the boot, as tend() last found.
   Nanos asked_{};                    // When tend() last began to ask the kernel.
   std::uint64_t logged_dropouts_ = 0;

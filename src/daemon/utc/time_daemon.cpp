@@ -3,17 +3,25 @@
 #include <utility>
 
 namespace cotime::host {
+namespace {
 
-records::Standing TimeDaemon::standing(const platform::SystemClock::Discipline& discipline,
-                                       Nanos since_last) {
-  using namespace std::chrono_literals;
+using namespace std::chrono_literals;
+
+// NTP gives a server up after eight polls with no answer. PTP's default is six seconds.
+constexpr int kMissedWords = 8;
+constexpr auto kLongestNtpPoll = 1024s;
+constexpr auto kPtpSyncInterval = 1s;
+
+}  // namespace
+
+bool KernelWord::may_be_linuxptps() const {
+  return standing.synchronized != 0 && !is_ntp_clients && age <= kMissedWords * kPtpSyncInterval;
+}
+
+KernelWord TimeDaemon::word(const platform::SystemClock::Discipline& discipline, Nanos since_last) {
   constexpr auto kGrowthEachSecond = records::Standing::kGrowthEachSecond;
   // ntpd starts by writing 16 for both errors, where it means seconds, before it has heard any server.
   constexpr auto kStartOfNtpd = 16us;
-  // NTP gives a server up after eight polls with no answer. PTP's default is six seconds.
-  constexpr int kMissedWords = 8;
-  constexpr auto kLongestNtpPoll = 1024s;
-  constexpr auto kPtpSyncInterval = 1s;
 
   const timex& values = discipline.values;
   const std::chrono::microseconds maximum{values.maxerror};
@@ -34,23 +42,15 @@ records::Standing TimeDaemon::standing(const platform::SystemClock::Discipline& 
   void_error_ = std::exchange(slept_, false) || only_grown ? std::optional{maximum} : std::nullopt;
   oldest_zero_ = stated || discipline.state == TIME_ERROR ? 0s : oldest_word;
   if (discipline.state == TIME_ERROR || (estimate == kStartOfNtpd && remainder == kStartOfNtpd)) return {};
+  if (oldest_word > kMissedWords * kLongestNtpPoll) return {};
 
   // Of those that state no error, only NTP clients use the kernel's phase-locked loop. chronyd does not, and
   // rounds an error of under 1 us down to none.
-  const bool uses_pll = (values.status & STA_PLL) != 0;
-  ntp_clients_error_ = uses_pll ? kUnbounded : Nanos{};
-  if (stated) ntp_clients_error_ = estimate;
-  const bool following = source_.state == records::SourceState::kFollowing;
-  const bool may_poll =
-      stated || uses_pll || (following && source_.program == records::SourceProgram::kChronyd);
-  // phc2sys goes on copying a network card's clock when that follows nothing.
-  const bool adrift =
-      source_.state == records::SourceState::kLost || source_.state == records::SourceState::kUnreachable;
-  if (!may_poll && adrift && source_.program == records::SourceProgram::kPtp4l) return {};
-  if (oldest_word > kMissedWords * (may_poll ? kLongestNtpPoll : kPtpSyncInterval)) return {};
-  if (!stated || void_error_) return {.synchronized = 1};
+  KernelWord word{{.synchronized = 1}, oldest_word, stated || (values.status & STA_PLL) != 0};
   // The daemons round down to a microsecond.
-  return {.synchronized = 1, .max_error = maximum + 1us, .estimated_error = estimate};
+  if (stated && !void_error_)
+    word.standing = {.synchronized = 1, .max_error = maximum + 1us, .estimated_error = estimate};
+  return word;
 }
 
 }  // namespace cotime::host

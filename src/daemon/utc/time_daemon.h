@@ -14,25 +14,25 @@
 
 namespace cotime::host {
 
+// What the kernel alone shows. The time daemon's own answers may undo it: see SourceWord::standing().
+struct KernelWord {
+  records::Standing standing;
+  std::chrono::seconds age{};   // At most, since it was written.
+  bool is_ntp_clients = false;  // It states an error, or its writer uses the kernel's phase-locked loop.
+
+  // linuxptp writes at each correction, and states no error.
+  [[nodiscard]] bool may_be_linuxptps() const;
+};
+
 class TimeDaemon {
  public:
-  // Takes the time daemon's answer to a query, which helps to interpret the kernel's figures.
-  void hear(const records::TimeSource& source) { source_ = source; }
-
   // The kernel adds nothing for a suspend, so a stated error is void until the time daemon states another.
   void note_suspend() { slept_ = true; }
 
   // `since_last` is at least the time since the last call's `discipline` was read.
-  [[nodiscard]] records::Standing standing(const platform::SystemClock::Discipline& discipline,
-                                           Nanos since_last);
-
-  // If the last standing was the word of an NTP client, the error that it estimates, which may be kUnbounded.
-  // Otherwise 0.
-  [[nodiscard]] Nanos ntp_clients_error() const { return ntp_clients_error_; }
+  [[nodiscard]] KernelWord word(const platform::SystemClock::Discipline& discipline, Nanos since_last);
 
  private:
-  records::TimeSource source_;
-  Nanos ntp_clients_error_{};
   bool slept_ = false;
   std::optional<std::chrono::microseconds> void_error_;  // As far as it has grown.
   // The most time that can have passed, at the last call, since a 0 was written that still stood then.

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "common/base/errors.h"
+#include "common/base/kernel_clocks.h"
 #include "common/platform/socket_address.h"
-#include "daemon/utc/error_estimate.h"
 #include "daemon/utc/ptp4l_asker.h"
 #include "daemon/utc/socket_peer.h"
 #include "library/api/translator.h"
@@ -31,15 +31,11 @@ bool is_chronyd_there() {
                              is_there);
 }
 
-// The id of a reference clock is the four letters of its `refid`.
-bool is_named_ptp(const ChronyReport& report) {
-  return report.is_reference_clock && report.source.id >> 8 == ('P' << 16 | 'T' << 8 | 'P');
-}
-
 // timemaster names each reference clock "PTP" and a digit, and gives that digit to the ptp4l behind it.
 std::optional<Ptp4lNumber> timemasters_ptp4l(const ChronyReport& report) {
-  const auto digit = static_cast<std::uint8_t>(report.source.id - '0');
-  if (!is_named_ptp(report) || digit > 9 || !is_there("/run/timemaster/chrony.conf")) return std::nullopt;
+  const std::uint64_t digit = report.source.id - ('P' << 24 | 'T' << 16 | 'P' << 8 | '0');
+  if (!report.is_reference_clock || digit > 9 || !is_there("/run/timemaster/chrony.conf"))
+    return std::nullopt;
   return static_cast<Ptp4lNumber>(1 + digit);
 }
 
@@ -51,59 +47,58 @@ ChronyReport report_from(SocketPeer&& chronyd) {
 
 // chronyd cannot reply to an abstract name, and AppArmor lets it write only in its own folder.
 ChronyReport report_from_chronyds_socket() {
-  return report_from(SocketPeer(kChronydSocket, "/run/chrony/cotime.sock"));
+  return report_from(SocketPeer(kChronydSocket, "/run/chrony/cotime"));
 }
 
+// A program that has once been there is missed when it goes.
 class SourceAsker {
  public:
-  // `last` is the program that the last daemon asked.
+  // `last` is the program that the last daemon expected.
   SourceAsker(SourceAddresses addresses, SourceProgram last)
-      : addresses_(std::move(addresses)), ptp4l_(addresses_.ptp4l, addresses_.deputy), program_(last) {
-    if (addresses_.ptp4l.empty()) program_ = SourceProgram::kChronyd;
-    if (addresses_.chronyd_port == 0) program_ = SourceProgram::kPtp4l;
+      : addresses_(std::move(addresses)),
+        ptp4l_(addresses_.ptp4l, addresses_.deputy),
+        judge_(addresses_.chronyd_port == 0),
+        expects_ptp4l_(!addresses_.ptp4l.empty() &&
+                       (addresses_.chronyd_port == 0 || last == SourceProgram::kPtp4l)),
+        expects_chronyd_(addresses_.chronyd_port != 0 &&
+                         (addresses_.ptp4l.empty() || last == SourceProgram::kChronyd)) {}
+
+  [[nodiscard]] SourceProgram look_for_programs() {
+    expects_ptp4l_ = expects_ptp4l_ || (!addresses_.ptp4l.empty() && ptp4l_.is_usual_one_there());
+    expects_chronyd_ = expects_chronyd_ || is_chronyd_there();
+    if (expects_ptp4l_) return SourceProgram::kPtp4l;
+    return expects_chronyd_ ? SourceProgram::kChronyd : SourceProgram::kNone;
   }
 
   SourceAnswer ask() {
-    SourceAnswer answer = ask_whoever_is_there();
-    if (answer.source.state != SourceState::kFollowing) estimate_ = {};
+    const Links links = ask_links();
+    SourceAnswer answer = judge_.judge(links, read_clock(CLOCK_BOOTTIME));
+    answer.expected = look_for_programs();
+    answer.found_nobody = !links.chronyd && !links.ptp4l;
     return answer;
   }
 
  private:
-  // A program that has once been there is missed when it goes. ptp4l comes first.
-  SourceAnswer ask_whoever_is_there() {
-    if (ptp4l_.is_usual_one_there()) program_ = SourceProgram::kPtp4l;
-    if (program_ == SourceProgram::kPtp4l) return from_ptp4l();
-    if (is_chronyd_there()) program_ = SourceProgram::kChronyd;
+  Links ask_links() {
+    static_cast<void>(look_for_programs());
+    Links links;
     // Outside its unit, the daemon tries chronyd's port only on a machine where that has run.
-    if (program_ == SourceProgram::kNone && addresses_.deputy.empty()) return {.found_nobody = 1};
-    const ChronyReport chronyd = report_of_chronyd();
-    const SourceState state = chronyd.source.state;
-    if (program_ == SourceProgram::kNone && state != SourceState::kFollowing && state != SourceState::kLost)
-      return {.found_nobody = 1};
-    program_ = SourceProgram::kChronyd;
-
-    const auto number = addresses_.ptp4l.empty() ? std::nullopt : timemasters_ptp4l(chronyd);
-    if (!number) return answer_of(chronyd);
-    // chronyd misses a grandmaster only after eight polls. Until ptp4l has been watched for long enough to
-    // tell, those polls stand in for its samples.
-    const PtpAnswer ptp4l = ptp4l_.ask(*number);
-    if (ptp4l.source.state == SourceState::kFollowing || ptp4l.source.state == SourceState::kUnknown)
-      return answer_of(chronyd, ptp4l);
-    return {.source = {ptp4l.source.state, SourceProgram::kPtp4l}, .lasting_ppm = chronyd.lasting_ppm};
-  }
-
-  SourceAnswer from_ptp4l() {
-    const PtpAnswer ptp4l = ptp4l_.ask(kUsualPtp4l);
-    if (ptp4l.source.state != SourceState::kFollowing) return {{ptp4l.source.state, SourceProgram::kPtp4l}};
-    if (ptp4l.only_measures == 0)
-      return {.source = ptp4l.source, .quality = quality_of(ptp4l, estimate_.add({ptp4l.source.offset}))};
-    // It steers nothing, so the clock follows it only if chronyd takes its samples.
-    const ChronyReport chronyd = report_of_chronyd();
-    if (chronyd.source.state == SourceState::kFollowing && chronyd.is_reference_clock)
-      return is_named_ptp(chronyd) ? answer_of(chronyd, ptp4l) : answer_of(chronyd);
-    if (chronyd.source.state == SourceState::kUnreachable && is_chronyd_there()) return answer_of(chronyd);
-    return {{SourceState::kLost, SourceProgram::kPtp4l}};
+    if (expects_chronyd_ || (!addresses_.deputy.empty() && addresses_.chronyd_port != 0)) {
+      const ChronyReport report = report_of_chronyd();
+      expects_chronyd_ = expects_chronyd_ || report.source.state == SourceState::kFollowing ||
+                         report.source.state == SourceState::kLost;
+      if (expects_chronyd_) links.chronyd = report;
+    }
+    const auto number =
+        links.chronyd && !addresses_.ptp4l.empty() ? timemasters_ptp4l(*links.chronyd) : std::nullopt;
+    links.is_timemasters = number.has_value();
+    const bool follows_server = links.chronyd && links.chronyd->source.state == SourceState::kFollowing &&
+                                !links.chronyd->is_reference_clock && addresses_.chronyd_port != 0;
+    if (number || (expects_ptp4l_ && !follows_server)) links.ptp4l = ptp4l_.ask(number.value_or(kUsualPtp4l));
+    const Nanos last_asked = std::exchange(kernel_asked_, read_clock(CLOCK_MONOTONIC));
+    const auto discipline = platform::SystemClock{}.discipline();
+    links.kernel = kernel_.word(discipline, read_clock(CLOCK_MONOTONIC) - last_asked);
+    return links;
   }
 
   // With `cmdport 0`, chronyd answers only at its socket, which is for root and for its own user.
@@ -121,31 +116,13 @@ class SourceAsker {
     return report;
   }
 
-  SourceAnswer answer_of(const ChronyReport& chronyd) {
-    SourceAnswer answer{.source = chronyd.source, .lasting_ppm = chronyd.lasting_ppm};
-    if (chronyd.source.state == SourceState::kFollowing)
-      answer.quality.unproved_error_ns = estimate_.add({chronyd.source.offset, chronyd.root_distance});
-    return answer;
-  }
-
-  // The root distance is left out, since for a reference clock it is mostly a figure from chrony.conf.
-  SourceAnswer answer_of(const ChronyReport& chronyd, const PtpAnswer& ptp4l) {
-    return {.source = chronyd.source,
-            .quality = quality_of(ptp4l, estimate_.add({chronyd.source.offset, ptp4l.source.offset})),
-            .lasting_ppm = chronyd.lasting_ppm};
-  }
-
-  static records::SourceQuality quality_of(const PtpAnswer& ptp4l, std::uint32_t unproved_error_ns) {
-    return {.grandmaster = ptp4l.source.id,
-            .clock_class = static_cast<std::uint8_t>(ptp4l.source.clock_class),
-            .clock_accuracy = static_cast<std::uint8_t>(ptp4l.clock_accuracy),
-            .unproved_error_ns = unproved_error_ns};
-  }
-
   SourceAddresses addresses_;
   Ptp4lAsker ptp4l_;
-  SourceProgram program_;
-  ErrorEstimate estimate_;
+  TimeDaemon kernel_;
+  Nanos kernel_asked_{};
+  SourceJudge judge_;
+  bool expects_ptp4l_;
+  bool expects_chronyd_;
 };
 
 }  // namespace
@@ -172,18 +149,16 @@ SourceAddresses SourceAddresses::of(const std::string& given) {
 
 void keep_asking(const SourceAddresses& addresses, const std::shared_ptr<SourceAnswers>& answers) try {
   if (addresses.ptp4l.empty() && addresses.chronyd_port == 0) return answers->write({.number = 1});
-  std::thread([addresses, answers] {
-    SourceAsker asker(addresses, answers->read().value_or(SourceAnswer{}).source.program);
+  SourceAsker first(addresses, answers->read().value_or(SourceAnswer{}).expected);
+  answers->write({.source = {.program = first.look_for_programs()}});
+  std::thread([asker = std::move(first), answers]() mutable {
     TimeSource last;
     for (std::uint64_t number = 1;; ++number, std::this_thread::sleep_for(std::chrono::milliseconds{500})) {
       SourceAnswer answer = asker.ask();
-      const TimeSource& source = answer.source;
-      // While ptp4l's next sample is awaited, the last daemon's answer stands until it runs out.
-      if (source.state == SourceState::kUnknown && source.program == SourceProgram::kPtp4l &&
-          last.state == SourceState::kUnknown)
-        continue;
       answer.number = number;
       answers->write(answer);
+      const TimeSource& source = answer.source;
+      if (source.state == SourceState::kUnknown) continue;
       if (source.state != last.state || source.id != last.id || source.clock_class != last.clock_class) {
         spdlog::log(source.state == SourceState::kFollowing ? spdlog::level::info : spdlog::level::warn, "{}",
                     monitor::source_text(monitor::describe(clock::public_form(source))));

@@ -1,12 +1,11 @@
 // Asks the host's time daemon what it follows. All of it is that program's word, and none of it is proved.
 #pragma once
 
-#include <cmath>
 #include <cstdint>
 #include <memory>
 #include <string>
 
-#include "protocol/records/translation.h"
+#include "daemon/utc/source_chain.h"
 #include "protocol/transport/checksummed.h"
 
 namespace cotime::host {
@@ -24,13 +23,6 @@ struct SourceAddresses {
   [[nodiscard]] static SourceAddresses of(const std::string& given);
 };
 
-struct SourceAnswer {
-  records::TimeSource source;
-  records::SourceQuality quality;
-  std::uint64_t number = 0;        // From 1.
-  double lasting_ppm = NAN;        // As in ChronyReport.
-  std::uint64_t found_nobody = 0;  // 1 if the setting is "auto", and neither program seems to be there.
-};
 using SourceAnswers = transport::Checksummed<SourceAnswer>;
 
 // Starts a thread, unless there is nobody to ask. Nothing joins it, so a hung peer cannot hold up a stop.

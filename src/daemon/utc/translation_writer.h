@@ -23,7 +23,7 @@ struct SharedWriterState {
     UtcDropouts dropouts;
   };
 
-  // The time daemon's latest answer, dated by the first call that found it. Empty while it is being written.
+  // The time daemon's latest answer, with its date on the reference. Empty while it is being written.
   [[nodiscard]] std::optional<SourceAnswer> hear_source(HostTime now);
 
   Role role;
@@ -58,6 +58,7 @@ class TranslationWriter {
   [[nodiscard]] bool catch_up();
   void adopt(const SystemClockState& state);
   [[nodiscard]] std::optional<SystemClockSample> take_sample() const;
+  void hear_source(HostTime now, const PortTable& port_table);
   void complete_translation(const PortTable& port_table);
   void publish(const PortTable& port_table);
   [[nodiscard]] bool show(transport::TranslationPage& page,
@@ -75,6 +76,7 @@ class TranslationWriter {
   std::optional<records::Translation> unfinished_;
   KernelReport kernel_;
   SourceAnswer answer_;
+  SourceWord word_;  // For the translation that is being made.
 };
 
 }  // namespace cotime::host

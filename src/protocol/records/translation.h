@@ -97,14 +97,20 @@ struct SourceQuality {
   std::uint64_t grandmaster = 0;  // Also when chronyd stands between it and the clock. 0 if none is known.
   std::uint8_t clock_class = 0;
   std::uint8_t clock_accuracy = 0;  // IEEE 1588's code.
-  std::uint16_t spare = 0;
+  std::uint16_t flags = 0;
   std::uint32_t unproved_error_ns = 0;  // Of the system clock against its source. 0 if there is no estimate.
+
+  static constexpr std::uint16_t kThroughChronyd = 1;  // It is chronyd that keeps the system clock.
+  static constexpr std::uint16_t kUnreached = 2;  // The clock has not settled on its source since the boot.
 };
+
+// The axes of a cell may be this far apart. So a host that knows itself to be farther off is not ready.
+constexpr Nanos kNearItsSource = std::chrono::microseconds{100};
 
 enum class SteeringLimit : std::uint64_t {
   kNone,
   kInForce,
-  kSuspended,  // It was broken, and has not been kept for long enough since.
+  kSuspended,  // It was broken and has not been kept for long enough since, or the host is still booting.
 };
 
 // Written after each sample of the system clock.

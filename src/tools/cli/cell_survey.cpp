@@ -16,7 +16,9 @@
 #include "common/platform/mapping.h"
 #include "common/platform/procfs.h"
 #include "common/platform/program.h"
+#include "library/api/scales.h"
 #include "library/run/ledger.h"
+#include "protocol/regions/regions.h"
 
 namespace cotime::cli {
 namespace {
@@ -24,11 +26,53 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
+// What a running chronyd was told on its command line.
+struct Chronyd {
+  std::vector<std::string> settings;  // The arguments that name them.
+  bool steers = true;
+};
+
+Chronyd chronyd_of(pid_t process) {
+  constexpr std::string_view kTakeValue = "fFlLPtu";
+  std::ifstream arguments{platform::proc_folder(process) / "cmdline"};
+  Chronyd chronyd;
+  std::string word;
+  chronyd.steers = static_cast<bool>(std::getline(arguments, word, '\0'));  // One that has ended has no name.
+  while (std::getline(arguments, word, '\0')) {
+    if (!word.starts_with('-')) {
+      chronyd.settings.push_back(word);
+      continue;
+    }
+    const std::size_t last = word.find_first_of(kTakeValue);
+    if (word.find_first_of("xpqQ") < last) chronyd.steers = false;
+    if (last == std::string::npos) continue;
+    std::string value = word.substr(last + 1);
+    if (value.empty()) std::getline(arguments, value, '\0');
+    if (word[last] == 'f') chronyd.settings.insert(chronyd.settings.end(), {"-f", value});
+  }
+  return chronyd;
+}
+
+// The daemon can ask only one in its own network namespace. A plain user is not told of namespaces.
+std::vector<Chronyd> chronyds_beside(pid_t daemon) {
+  const auto network_of = [](pid_t process) {
+    std::error_code untold;
+    return fs::read_symlink(platform::proc_folder(process) / "ns/net", untold);
+  };
+  const fs::path own = network_of(daemon);
+  std::vector<Chronyd> found;
+  for (const pid_t process : platform::all_processes()) {
+    if (platform::name_of_program(process) != "chronyd") continue;
+    if (const fs::path network = network_of(process); network == own || network.empty() || own.empty())
+      found.push_back(chronyd_of(process));
+  }
+  return found;
+}
+
 // chronyd itself follows its includes and drop-ins. With -p it starts nothing.
-std::optional<std::string> settings_of_chronyd() {
+std::optional<std::string> settings_of(const Chronyd& chronyd) {
   std::vector<std::string> command{"chronyd", "-p"};
-  if (constexpr const char* kOfTimemaster = "/run/timemaster/chrony.conf"; ::access(kOfTimemaster, F_OK) == 0)
-    command.insert(command.end(), {"-f", kOfTimemaster});
+  command.insert(command.end(), chronyd.settings.begin(), chronyd.settings.end());
   const char* const path = std::getenv("PATH");
   const std::string searched = (path == nullptr ? "" : std::string(path) + ":") + "/usr/sbin";
   const platform::Descriptor output(::memfd_create("chronyd", MFD_CLOEXEC));
@@ -41,6 +85,41 @@ std::optional<std::string> settings_of_chronyd() {
   std::ostringstream text;
   text << std::ifstream("/proc/self/fd/" + std::to_string(output.get())).rdbuf();
   return text.str();
+}
+
+// One that steers nothing counts only if the daemon has asked it, for want of another.
+void add_chronyd(json& survey) {
+  const json daemon = survey.value("/daemon/pid"_json_pointer, json());
+  if (!daemon.is_number()) return;
+  std::vector<Chronyd> running = chronyds_beside(daemon.get<pid_t>());
+  const bool is_asked = survey.value("/host_clock/source/program"_json_pointer, "") == "chronyd";
+  if (!is_asked || std::ranges::any_of(running, &Chronyd::steers))
+    std::erase_if(running, [](const Chronyd& each) { return !each.steers; });
+  if (is_asked && running.empty()) survey["chronyds"].push_back({{"unread", true}});
+  for (const Chronyd& each : running) {
+    const auto settings = settings_of(each);
+    survey["chronyds"].push_back(settings ? steering_of_chronyd(*settings) : json{{"unread", true}});
+  }
+}
+
+// The bound of the widest translation that a SYNCED guest gets between two looks of the daemon's.
+void add_widest_translation(json& survey) {
+  double widest = 0;
+  for (const json& guest : survey.at("guests")) {
+    if (guest.at("synced") != true) continue;
+    try {
+      const auto mapping = regions::map_region<transport::GuestRegion>(
+          guest.at("region").at("path").get<std::string>(), platform::Access::kRead);
+      if (const auto latest = mapping.as<transport::GuestRegion>().translations.latest()) {
+        const records::Segment& segment = latest->segment;
+        widest =
+            std::max(widest, clock::line_error(segment, true, segment.until, guest.value("error_ns", 0.0)));
+      }
+    } catch (const std::runtime_error&) {
+      continue;  // That guest has just ended.
+    }
+  }
+  survey["translation_error_ns"] = clock::bounded({}, 0, widest).error_ns;
 }
 
 // It reads only the start of the ledger, which every release has.
@@ -89,8 +168,12 @@ json steering_of_chronyd(const std::string& settings) {
 void add_cell_facts(json& survey) {
   if (survey.at("side") == "guest") {
     survey["runs"] = runs_on(survey.at("clock").get<std::string>());
-  } else if (survey.value("/host_clock/source/program"_json_pointer, "") == "chronyd") {
-    if (const auto settings = settings_of_chronyd()) survey["chronyd"] = steering_of_chronyd(*settings);
+    const json reading = survey.value("reading", json::object());
+    if (reading.contains("utc_error_ns"))
+      survey["translation_error_ns"] = reading.value("tai_error_ns", reading.at("utc_error_ns"));
+  } else {
+    add_chronyd(survey);
+    add_widest_translation(survey);
   }
 }
 

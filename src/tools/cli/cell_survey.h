@@ -7,9 +7,9 @@
 
 namespace cotime::cli {
 
-// For a host whose time daemon is chronyd, it adds `chronyd` if the settings can be read. For a guest it adds
-// `runs`, with the `pid` of each `cotime run` that this user may look into, and whether that is
-// `on_reference`.
+// It adds `translation_error_ns`, the present bound on TAI. For a host it adds `chronyds`, with the steering
+// of each that runs, or `unread`. For a guest it adds `runs`, with the `pid` of each `cotime run` that this
+// user may look into, and whether that is `on_reference`.
 void add_cell_facts(nlohmann::json& survey);
 
 // From what `chronyd -p` prints: its `maxslewrate_ppm`, and whether it `steps` the clock at any time.

@@ -85,12 +85,14 @@ Finding check_host_clock(const json& survey) {
                    "no bound of 1 us is asked for; the host's system clock is " + host_clock_text(clock));
   if (clock.at("limit") == "suspended") {
     problems.push_back(
-        {fmt::format("the host's system clock has stepped or broken steering_limit_ppm = "
+        {fmt::format("the host's system clock has yet to settle on its source, or has stepped or broken "
+                     "steering_limit_ppm = "
                      "{:g}, so UTC and TAI are not SYNCED",
                      clock.value("steering_limit_ppm", 0.0)),
          "On the host, keep the time daemon from stepping the clock (chrony: no makestep). With the "
          "reference raw, also keep its slews under half of steering_limit_ppm (chrony: "
-         "maxslewrate), or raise that limit."});
+         "maxslewrate), or raise that limit, to 30 at most. After a boot, wait until the time daemon has "
+         "reached its source. If it is meant to have none, set time_source to \"off\"."});
   }
   if (clock.at("synchronized") == false) {
     problems.push_back(

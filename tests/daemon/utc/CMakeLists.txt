@@ -1,7 +1,8 @@
-cotime_test(utc cotime_host cotime_sim_judge cotime_sim_scenario cotime::cotime)
+cotime_test(utc cotime_cli cotime_host cotime_sim_judge cotime_sim_scenario cotime::cotime)
 set_source_files_properties(calendar_test.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 
 cotime_test_module(other-host other_host.cpp)
+cotime_test_module(steered-clock steered_clock.cpp)
 cotime_test_module(scripted-kernel scripted_kernel.cpp)
 cotime_test_module(defective-translations translation_defects.cpp)
 target_include_directories(defective-translations PRIVATE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/tests)

@@ -39,7 +39,7 @@ class Rig {
         std::chrono::round<std::chrono::seconds>(truth.tai(read) - truth.utc(read)),
         set_back != Nanos::zero()};
     model_->note(truth.setting(read));
-    if (model_->add(seen, {{1, 50us, 1us}, truth.calendar(now / 250ms * 250ms)}, timescale)) publish();
+    if (model_->add(seen, {{{1, 50us, 1us}}, truth.calendar(now / 250ms * 250ms)}, timescale)) publish();
   }
 
   void raise_alarm() {

@@ -1,6 +1,7 @@
 """Real daemons that are shown other hosts' clocks, each a line over this machine's CLOCK_MONOTONIC_RAW."""
 
 import itertools
+import json
 import os
 import signal
 import subprocess
@@ -10,6 +11,7 @@ import time
 from collections import namedtuple
 
 import pytest
+from mock_ptp4l import LISTENING, Ptp4l
 from plant import Plant
 from rig import PREFIX, WITH_BINDING, cotime, run, wait_for
 
@@ -28,7 +30,7 @@ class Host(Plant):
         self.folder.mkdir()
         self.regions.mkdir()
         self.processes = plant.processes
-        self.utc_offset, self.utc_ppm = utc_offset, utc_ppm
+        self.utc_offset, self.utc_ppm, self.kernel = utc_offset, utc_ppm, {}
         self.flags = ["--steering-limit-ppm", limit, "--reference", reference]
         self.launch(name, raw_offset, raw_ppm)
         self.boot("press")
@@ -36,7 +38,22 @@ class Host(Plant):
     def launch(self, identity, raw_offset, raw_ppm=0):
         clocks = {"OTHER_RAW": f"{raw_offset} {raw_ppm}", "OTHER_UTC": f"{self.utc_offset} {self.utc_ppm}"}
         self.start_daemon("off", *self.flags, "--identity", identity,
-                          env=os.environ | clocks | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+                          env=os.environ | clocks | self.kernel |
+                          {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+
+    def follow_grandmaster(self, identity):
+        ptp4l = Ptp4l(self.folder / "ptp4l")
+        (self.folder / "maxerror").write_text("0")  # As linuxptp leaves it.
+        self.kernel = {"OTHER_MAXERROR": str(self.folder / "maxerror")}
+        self.flags += ["--time-source", f"ptp4l:{self.folder}/ptp4l"]
+        self.kill(self.daemon)
+        self.launch(identity, raw_offset=0)
+        self.wait_for_source("following")
+        return ptp4l
+
+    def wait_for_source(self, state):
+        wait_for(lambda: (now := self.in_guest("press", "now")).get("utc_status") == "SYNCED" and
+                 now["host_clock"]["source"]["state"] == state, 20, state)
 
     def tai(self, truth):
         return truth + self.utc_offset + TAI_OFFSET_NS + round(truth * self.utc_ppm * 1e-6)
@@ -95,17 +112,23 @@ def test_guests_of_two_hosts_fire_together_and_merge_their_samples_in_order(plan
 
 
 def test_the_sampled_values_example_counts_from_the_top_of_each_second_of_tai(plant):
+    def publish():
+        printed = run(PREFIX / "examples/sampled_values", 1.1,
+                      env=os.environ | {"COTIME_CLOCK": str(host.clock("press"))}).stdout
+        return [tuple(map(int, line.split())) for line in printed.splitlines()]
+
     host = Host(plant, "north", about_now())
-    wait_for(lambda: host.in_guest("press", "now").get("utc_status") == "SYNCED", 10, "UTC")
+    ptp4l = host.follow_grandmaster("north")
     before = host.tai(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW))
-    printed = run(PREFIX / "examples/sampled_values", 1.1,
-                  env=os.environ | {"COTIME_CLOCK": str(host.clock("press"))}).stdout
+    frames = publish()
     after = host.tai(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW))
-    frames = [tuple(map(int, line.split())) for line in printed.splitlines()]
     assert all(at % 10**9 == count * 10**9 // 4800 for at, count, _ in frames)
-    synchronized = [at for at, _, synch in frames if synch]
+    synchronized = [at for at, _, synch in frames if synch == 2]
     assert len(synchronized) > 100
     assert before < synchronized[0] < synchronized[-1] < after
+    ptp4l.port = LISTENING
+    host.wait_for_source("lost")
+    assert {synch for _, _, synch in publish()} == {0}
 
 
 @pytest.mark.parametrize("reference, ppm", [("raw", 5000), ("raw", -5000), ("tai", 54), ("tai", 5000)])
@@ -208,22 +231,39 @@ def test_the_doctor_names_what_a_host_and_its_guest_lack_for_a_cell(plant):
         return started
 
     host = Host(plant, "north", about_now(), limit=0)
-    unset = ["steering_limit_ppm is not set", "may_change_epoch is not set"]
+    unset = ["steering_limit_ppm is not set", "the host is not known to follow a source: its source is unknown",
+             "may_change_epoch is not set"]
     assert lacks(host.on_host("doctor", "--cell", expect=1)) == unset
     assert lacks(host.in_guest("press", "doctor", "--cell", expect=1)) == unset
     [mention] = cell_links(host.on_host("doctor"))
     assert mention["health"] == "ok" and all(lack in mention["detail"] for lack in unset)
 
-    host.kill(host.daemon)
-    host.flags = ["--steering-limit-ppm", 1000, "--may-change-epoch"]
-    host.launch("north", raw_offset=0)
-    wait_for(lambda: host.in_guest("press", "now").get("host_clock", {}).get("limit") == "in_force" and
-             host.in_guest("press", "status")["daemon"].get("may_change_epoch"), 10, "new settings")
+    def comes_to_lack(ask, *beginnings):
+        """A stall of the daemon takes TAI's bound away for a moment."""
+        def does():
+            result = subprocess.run([PREFIX / "bin/cotime", "doctor", "--cell", "--json", *ask],
+                                    capture_output=True, check=False)
+            found = lacks(json.loads(result.stdout))
+            return (result.returncode == bool(beginnings) and len(found) == len(beginnings) and
+                    all(map(str.startswith, found, beginnings)))
+
+        wait_for(does, 20, beginnings or "healthy cell")
+
+    on_host, in_guest = ("--regions", host.regions), ("--clock", host.clock("press"))
+    host.flags = ["--steering-limit-ppm", 1, "--may-change-epoch"]
+    ptp4l = host.follow_grandmaster("north")
     run_on("tai")
-    assert lacks(host.on_host("doctor", "--cell")) == lacks(host.in_guest("press", "doctor", "--cell")) == []
+    comes_to_lack(on_host)
+    comes_to_lack(in_guest)
     astray = run_on("reference")
-    assert lacks(host.in_guest("press", "doctor", "--cell", expect=1)) == [
-        f"`cotime run` (process {astray.pid}) has no --timescale tai"]
+    comes_to_lack(in_guest, f"`cotime run` (process {astray.pid}) has no --timescale tai")
+    host.kill(astray)
+    ptp4l.port = LISTENING
+    host.kill(host.daemon)
+    host.flags[1] = 1000
+    host.launch("north", raw_offset=0)
+    for side in on_host, in_guest:
+        comes_to_lack(side, "TAI is not SYNCED", "the host is not known to follow a source: ptp4l says")
 
 
 def cause_by_the_doctor(host):

@@ -4,49 +4,16 @@ import contextlib
 import os
 import signal
 import socket
-import struct
 import subprocess
 import sys
-import threading
 import time
 import urllib.request
 
 import pytest
+from mock_ptp4l import GRANDMASTER, LISTENING, MASTER, Ptp4l
 from rig import PREFIX, WITH_BINDING, cotime, daemon_command, run, wait_for
 
 STATES = ("unknown", "following", "lost", "silent", "bad_reply", "unreachable")
-GRANDMASTER = 0xAABBCC_FFFE_000001
-LISTENING, MASTER, SLAVE = 4, 6, 9
-
-
-class Ptp4l:
-    """It speaks gPTP, in domain 93, and has two ports."""
-
-    def __init__(self, path):
-        self.mood, self.port, self.identity, self.clock_class = "sound", SLAVE, 2, 6
-        self.line = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
-        self.line.bind(str(path))
-        threading.Thread(target=self.serve, daemon=True).start()
-
-    def replies_to(self, request):
-        if self.mood == "hung" or (request[0] >> 4, request[4]) != (1, 93):
-            return []
-        header = request[:46] + b"\2" + request[47:]
-        ports = [struct.pack(">Q2xB15x", self.identity, port) for port in (self.port, LISTENING)]
-        own_class = self.clock_class if self.identity == GRANDMASTER else 248
-        data = {b"\x20\x00": [struct.pack(">5xB4xQ2x", own_class, self.identity)],
-                b"\x20\x04": ports,
-                b"\x20\x02": [struct.pack(">19xBB3xQ", self.clock_class, 0x21, GRANDMASTER)],
-                b"\xc0\x00": [struct.pack(">qq34x", -17, time.monotonic_ns())]}[request[52:]]
-        for_pmc = header[:30] + bytes(2) + header[32:] + bytes(50)
-        return [*(header + each[:3 if self.mood == "curt" else None] for each in data), for_pmc]
-
-    def serve(self):
-        while True:
-            request, asker = self.line.recvfrom(256)
-            with contextlib.suppress(OSError):  # The asker has hung up.
-                for reply in self.replies_to(request):
-                    self.line.sendto(reply, asker)
 
 
 def host_clock(plant):
@@ -133,8 +100,9 @@ def test_the_grandmasters_quality_reaches_python_the_commands_and_the_metrics(pl
     for side in ("--clock", plant.clock("press")), ("--regions", plant.regions):
         wait_for(lambda: words in cotime("status", *side).stdout, 20, words)
     assert host_clock(plant)["quality"]["smp_synch"] == 0, "with no steering limit, UTC is milliseconds wide"
-    error.write_text("250")  # chronyd keeps the system clock now, and estimates its error at 3 us.
-    wait_for(lambda: in_python(1000) == ["0", "6", "33", str(GRANDMASTER), "100", "3017"], 20, "smpSynch 0")
+    error.write_text("250")  # An NTP client keeps the system clock now, and may follow anything.
+    wait_for(lambda: in_python(10**9) == ["0", "6", "33", str(GRANDMASTER), "100", str(2**63 - 1)], 20,
+             "smpSynch 0")
     ptp4l.port = LISTENING
     wait_for_state(plant, "lost")
     assert in_python(10**9)[:4] == ["0", "0", "254", "0"]

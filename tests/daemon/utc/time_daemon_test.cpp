@@ -3,8 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "daemon/utc/error_estimate.h"
-#include "daemon/utc/source_dialogues.h"
+#include "daemon/utc/source_chain.h"
 #include "library/api/translator.h"
 
 #include <random>
@@ -24,7 +23,7 @@ class TimeDaemonsWord : public testing::Test {
 
   records::Standing after(std::chrono::seconds silence) {
     kernel.values.maxerror += 500 * silence.count();
-    return daemon.standing(kernel, silence);
+    return said.standing(daemon.word(kernel, silence));
   }
 
   static bool states_no_error(const records::Standing& standing) {
@@ -37,19 +36,20 @@ class TimeDaemonsWord : public testing::Test {
 
   platform::SystemClock::Discipline kernel{};
   host::TimeDaemon daemon;
+  host::SourceWord said;
 };
 
-TEST_F(TimeDaemonsWord, OfAnNtpClientWidensTheEstimateOfAPtp4lThatSteersOnlyItsCard) {
+TEST_F(TimeDaemonsWord, OfAnNtpClientLeavesNoEstimateToAPtp4lThatSteersOnlyItsCard) {
   const auto estimate_after = [&](long maximum, long estimate, int status) {
     write(maximum, estimate, status);
     EXPECT_EQ(after(0s).synchronized, 1);
-    return host::estimate_with(20, daemon.ntp_clients_error());
+    const host::PtpAnswer ptp4l{{.state = records::SourceState::kFollowing, .offset = 20ns}};
+    return host::SourceJudge{true}.judge({daemon.word(kernel, 0s), {}, ptp4l}, 1s).quality.unproved_error_ns;
   };
   EXPECT_EQ(estimate_after(0, kNeverWritten, 0), 20) << "phc2sys";
-  EXPECT_EQ(estimate_after(9'250, 400, 0), 400'020) << "chronyd";
-  EXPECT_EQ(estimate_after(9'250, 400, STA_PLL), 400'020) << "ntpd";
-  EXPECT_EQ(estimate_after(0, 0, STA_PLL), 0) << "systemd-timesyncd states none";
-  EXPECT_EQ(host::estimate_with(0, 5us), 0) << "what is unknown stays so";
+  EXPECT_EQ(estimate_after(9'250, 400, 0), 0) << "a chronyd that is not asked";
+  EXPECT_EQ(estimate_after(9'250, 400, STA_PLL), 0) << "ntpd";
+  EXPECT_EQ(estimate_after(0, 0, STA_PLL), 0) << "systemd-timesyncd";
 }
 
 TEST_F(TimeDaemonsWord, StatesAnErrorOnlyIfTheClockFollowsSomething) {
@@ -80,16 +80,16 @@ TEST_F(TimeDaemonsWord, OfPhc2sysCountsOnlyWhilePtp4lHasAGrandmaster) {
   using enum records::SourceState;
   for (const auto state : {kUnknown, kFollowing, kLost, kUnreachable}) {
     write(0, 0);
-    daemon.hear({state, records::SourceProgram::kPtp4l});
+    said.source = {state, records::SourceProgram::kPtp4l};
     EXPECT_EQ(follows_nothing(after(1s)), state == kLost || state == kUnreachable);
   }
 }
 
 TEST_F(TimeDaemonsWord, OfAChronydThatRoundsItsErrorToZeroLastsWhileItFollows) {
-  daemon.hear({records::SourceState::kFollowing, records::SourceProgram::kChronyd});
+  said = {{records::SourceState::kFollowing}, {.flags = records::SourceQuality::kThroughChronyd}};
   write(0, 0);
   for (int second = 1; second <= 16; ++second) EXPECT_EQ(after(1s).synchronized, 1) << second;
-  daemon.hear({records::SourceState::kLost, records::SourceProgram::kChronyd});
+  said.source.state = records::SourceState::kLost;
   EXPECT_TRUE(follows_nothing(after(1s)));
 }
 

@@ -96,6 +96,20 @@ class Site:
                                 **options,
                                 env=os.environ | {"LD_LIBRARY_PATH": str(root / LIBRARIES)})
 
+    def steered_clock(self, name="host", ahead_s=0.2):
+        """The environment of a program that has this system clock in place of the machine's."""
+        if not (file := self.plant.folder / f"{name}.system-clock").exists():
+            ahead = time.time_ns() - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + round(ahead_s * 1e9)
+            file.write_bytes(struct.pack("q", ahead).ljust(4096, b"\0"))
+        return {"LD_PRELOAD": str(PREFIX / "tests/steered-clock.so"), "STEERED_CLOCK": str(file)}
+
+    def steering_chronyd(self, file, settings, **clock):
+        root = unpack("chrony")
+        file.write_text(f"{settings}\npidfile /run/{file.name}.pid\nbindcmdaddress /\n")
+        return self.plant.start(*self.inside, "env", f"LD_LIBRARY_PATH={root / LIBRARIES}",
+                                *map("=".join, self.steered_clock(**clock).items()),
+                                root / "usr/sbin/chronyd", "-d", "-u", "root", "-f", file)
+
     def daemon(self, *flags, packaged=True, privileged=True, **clocks):
         deputy = {"COTIME_SOURCE_DEPUTY": "/run/cotime-source"} if packaged else {}
         return self.plant.start(*self.inside, *(() if privileged else WITHOUT_PRIVILEGES),

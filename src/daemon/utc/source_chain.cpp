@@ -1,0 +1,172 @@
+#include "daemon/utc/source_chain.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace cotime::host {
+namespace {
+
+using namespace std::chrono_literals;
+using records::SourceProgram;
+using records::SourceQuality;
+using records::SourceState;
+using records::TimeSource;
+
+// A servo's offset passes through zero all the time, so the last one alone would flatter. This is eight
+// samples at PTP's default rate.
+constexpr Nanos kEstimateCovers = 8s;
+constexpr Nanos kLongestGapInQuestions = 1s;
+
+bool follows(const TimeSource& source) { return source.state == SourceState::kFollowing; }
+
+// The id of a reference clock is the four letters of its `refid`.
+bool is_named_as_card(const ChronyReport& chronyd) {
+  const std::uint64_t start = chronyd.source.id >> 8;
+  return start == ('P' << 16 | 'T' << 8 | 'P') || start == ('P' << 16 | 'H' << 8 | 'C');
+}
+
+double size_of(Nanos span) { return std::abs(real(span)); }
+
+SourceQuality grandmaster_of(const PtpAnswer& ptp4l) {
+  return {.grandmaster = ptp4l.source.id,
+          .clock_class = static_cast<std::uint8_t>(ptp4l.source.clock_class),
+          .clock_accuracy = static_cast<std::uint8_t>(ptp4l.clock_accuracy)};
+}
+
+}  // namespace
+
+struct SourceJudge::Chain {
+  TimeSource source;
+  SourceQuality quality;
+  std::optional<double> error_ns;  // Empty unless every link is known.
+  bool has_chronyd = false;
+  Nanos offset{};  // Of the link that is farthest off.
+  Nanos doubt{};   // An offset within this may be the network's.
+  bool may_step = false;
+
+  static Chain broken(SourceState state, SourceProgram program, bool has_chronyd) {
+    return {.source = {state, program}, .has_chronyd = has_chronyd};
+  }
+
+  static Chain of(const ChronyReport& chronyd) {
+    return {.source = chronyd.source,
+            .error_ns = size_of(chronyd.source.offset) + real(chronyd.root_distance),
+            .has_chronyd = true,
+            .offset = chronyd.source.offset,
+            .doubt = chronyd.root_distance,
+            .may_step = !chronyd.is_reference_clock && chronyd.has_history == 0};
+  }
+
+  // ptp4l may steer only a network card's clock. Then nothing but the kernel shows that phc2sys copies it.
+  static Chain of(const PtpAnswer& ptp4l, bool keeps_clock) {
+    if (!follows(ptp4l.source)) return broken(ptp4l.source.state, SourceProgram::kPtp4l, false);
+    if (ptp4l.only_measures != 0) return broken(SourceState::kLost, SourceProgram::kPtp4l, false);
+    return {.source = ptp4l.source,
+            .quality = grandmaster_of(ptp4l),
+            .error_ns = keeps_clock ? std::optional{size_of(ptp4l.source.offset)} : std::nullopt,
+            .offset = ptp4l.source.offset};
+  }
+
+  // Any reference clock may be ptp4l's card, but only its name can show that it is.
+  static Chain through(const ChronyReport& chronyd, const PtpAnswer& ptp4l, bool is_timemasters) {
+    if (!follows(ptp4l.source)) return broken(ptp4l.source.state, SourceProgram::kPtp4l, true);
+    Chain chain = of(chronyd);
+    const double errors = size_of(chronyd.source.offset) + size_of(ptp4l.source.offset);
+    chain.offset = std::ranges::max({chronyd.source.offset, ptp4l.source.offset}, {}, size_of);
+    chain.error_ns = errors + real(chronyd.root_distance);
+    if (!is_named_as_card(chronyd)) return chain;
+    // The root distance is left out, since for a reference clock it is mostly a figure from chrony.conf.
+    chain.error_ns = errors;
+    chain.doubt = {};
+    chain.quality = grandmaster_of(ptp4l);
+    if (ptp4l.only_measures == 0 && !is_timemasters) chain.source = ptp4l.source;
+    chain.source.offset = chain.offset;
+    return chain;
+  }
+};
+
+SourceJudge::Chain SourceJudge::chain_of(const Links& links, Nanos now) {
+  const auto& [kernel, chronyd, ptp4l, is_timemasters] = links;
+  if (chronyd && follows(chronyd->source) &&
+      (chronyd->is_reference_clock || !prefers_ptp4l_ || !kernel.may_be_linuxptps())) {
+    chronyd_steered_ = now;
+    return chronyd->is_reference_clock && ptp4l ? Chain::through(*chronyd, *ptp4l, is_timemasters)
+                                                : Chain::of(*chronyd);
+  }
+  // A precise chronyd leaves the same word as linuxptp. The kernel counts its age in whole seconds.
+  const bool linuxptp_keeps_clock =
+      kernel.may_be_linuxptps() &&
+      (!chronyd_steered_ || now - *chronyd_steered_ > kernel.age + 1s + kLongestGapInQuestions);
+  if (ptp4l && (linuxptp_keeps_clock || !chronyd)) return Chain::of(*ptp4l, linuxptp_keeps_clock);
+  if (!chronyd) return {};
+  if (ptp4l && !follows(ptp4l->source) && ptp4l->source.state != SourceState::kUnknown)
+    return Chain::broken(ptp4l->source.state, SourceProgram::kPtp4l, true);
+  return Chain::broken(chronyd->source.state, SourceProgram::kChronyd, true);
+}
+
+// At least 1, or 0 if it does not fit.
+std::uint32_t SourceJudge::worst_error(double error_ns, Nanos now) {
+  errors_.emplace_back(now, std::max(error_ns, 1.0));
+  while (now - errors_.front().first >= kEstimateCovers) errors_.pop_front();
+  const double worst = std::ranges::max(errors_, {}, [](const auto& each) { return each.second; }).second;
+  return worst <= std::numeric_limits<std::uint32_t>::max() ? static_cast<std::uint32_t>(worst) : 0;
+}
+
+SourceAnswer SourceJudge::judge(const Links& links, Nanos now) {
+  const Chain chain = chain_of(links, now);
+  const auto last_asked = std::exchange(asked_, now);
+  if (!last_asked || now - *last_asked > kLongestGapInQuestions ||
+      chain.source.state == SourceState::kUnknown)
+    watched_since_ = now;
+  following_since_ = chain.error_ns ? following_since_.value_or(now) : std::optional<Nanos>{};
+
+  SourceAnswer answer{.source = chain.source,
+                      .quality = chain.quality,
+                      .made = now,
+                      .lasting_ppm = chain.has_chronyd && links.chronyd ? links.chronyd->lasting_ppm : NAN,
+                      .is_young = now - watched_since_ < kEstimateCovers};
+  if (chain.error_ns) answer.quality.unproved_error_ns = worst_error(*chain.error_ns, now);
+  if (chain.has_chronyd) answer.quality.flags |= SourceQuality::kThroughChronyd;
+  const bool has_settled = following_since_ &&
+                           (!chain.may_step || now - *following_since_ >= kFirstStepsLast) &&
+                           size_of(chain.offset) <= real(std::max(chain.doubt, records::kNearItsSource));
+  if (!has_settled) answer.quality.flags |= SourceQuality::kUnreached;
+  return answer;
+}
+
+SourceWord SourceWord::at_boot() { return {.quality = {.flags = SourceQuality::kUnreached}}; }
+
+SourceWord SourceWord::after(const SourceAnswer& answer, HostTime now) const {
+  const bool is_fresh = source.heard <= now && now - source.heard <= TimeSource::kLasts;
+  const bool is_awaited = answer.number == 0 || (answer.source.state == SourceState::kUnknown &&
+                                                 answer.source.program != SourceProgram::kNone);
+  if (is_fresh && source.state != SourceState::kUnknown && (is_awaited || answer.source.heard < source.heard))
+    return *this;
+
+  SourceWord next{answer.source, answer.quality};
+  // Another process may have seen a worse offset.
+  if (is_fresh && answer.is_young && next.quality.unproved_error_ns != 0)
+    next.quality.unproved_error_ns = std::max(next.quality.unproved_error_ns, quality.unproved_error_ns);
+  // The first steps are over for good once an answer has said so.
+  next.quality.flags &= ~SourceQuality::kUnreached;
+  if (answer.number == 0 || answer.found_nobody || (answer.quality.flags & SourceQuality::kUnreached) != 0)
+    next.quality.flags |= quality.flags & SourceQuality::kUnreached;
+  return next;
+}
+
+bool SourceWord::awaits_first_steps() const {
+  return (quality.flags & SourceQuality::kUnreached) != 0 && source.program != SourceProgram::kNone;
+}
+
+records::Standing SourceWord::standing(const KernelWord& kernel) const {
+  const bool through_chronyd = (quality.flags & SourceQuality::kThroughChronyd) != 0;
+  // phc2sys and chronyd go on copying a network card's clock when that follows nothing.
+  const bool is_adrift = source.program == SourceProgram::kPtp4l &&
+                         (source.state == SourceState::kLost || source.state == SourceState::kUnreachable);
+  if (is_adrift && (through_chronyd || !kernel.is_ntp_clients)) return {};
+  const bool stands =
+      kernel.is_ntp_clients || kernel.may_be_linuxptps() || (through_chronyd && follows(source));
+  return stands ? kernel.standing : records::Standing{};
+}
+
+}  // namespace cotime::host
