@@ -79,6 +79,18 @@ groups:
         annotations:
           summary: "The time daemon of {{ $labels.instance }} has lost its source, or cannot be asked"
           runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostsourcelost
+      # Only a host with a steering limit serves axes on TAI. Behind a time server, the estimate also holds
+      # that server's own distance, which all its hosts share.
+      - alert: CotimeHostFarFromSource
+        expr: >-
+          (abs(cotime_host_source_offset_seconds) > 100e-6
+          or (cotime_host_unproved_error_seconds > 100e-6 and on (instance) cotime_host_grandmaster_class > 0))
+          and on (instance) cotime_host_clock_limit_state > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The system clock of {{ $labels.instance }} is over 100 µs from its source"
+          runbook_url: file:///usr/share/cotime/docs/guide/runbook.md#cotimehostfarfromsource
       # The metric also holds chronyd's stratum, and 0 for a master that does not announce itself.
       # Under timemaster only the second one has the grandmaster, but a daemon of 0.7.0 lacks that.
       - record: instance:cotime_grandmaster:class

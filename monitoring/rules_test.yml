@@ -239,6 +239,28 @@ tests:
           - exp_labels: {job: cotime, instance: north, severity: warning}
             exp_annotations: {summary: "The system clock of north follows nothing, so its guests' UTC may be far off", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostclockunsynchronized"}
 
+  - name: one host of a cell is far from its server, and another's system clock has left its card
+    interval: 15s
+    input_series:
+      - {series: 'cotime_host_source_offset_seconds{job="cotime",instance="north"}', values: 0x3 -0.3x20}
+      - {series: 'cotime_host_clock_limit_state{job="cotime",instance="north"}', values: 1x24}
+      - {series: 'cotime_host_unproved_error_seconds{job="cotime",instance="south"}', values: 0x3 1x20}
+      - {series: 'cotime_host_grandmaster_class{job="cotime",instance="south",source="a"}', values: 6x24}
+      - {series: 'cotime_host_clock_limit_state{job="cotime",instance="south"}', values: 1x24}
+      - {series: 'cotime_host_unproved_error_seconds{job="cotime",instance="east"}', values: 0.02x24}
+      - {series: 'cotime_host_clock_limit_state{job="cotime",instance="east"}', values: 1x24}
+      - {series: 'cotime_host_source_offset_seconds{job="cotime",instance="west"}', values: 0.002x24}
+      - {series: 'cotime_host_clock_limit_state{job="cotime",instance="west"}', values: 0x24}
+    alert_rule_test:
+      - {eval_time: 90s, alertname: CotimeHostFarFromSource, exp_alerts: []}
+      - eval_time: 3m
+        alertname: CotimeHostFarFromSource
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "The system clock of north is over 100 µs from its source", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostfarfromsource"}
+          - exp_labels: {job: cotime, instance: south, severity: warning}
+            exp_annotations: {summary: "The system clock of south is over 100 µs from its source", runbook_url: "file:///usr/share/cotime/docs/guide/runbook.md#cotimehostfarfromsource"}
+
   - name: under timemaster, one host comes to follow another grandmaster of a worse class
     interval: 15s
     input_series:

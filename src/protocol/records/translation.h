@@ -100,7 +100,7 @@ struct SourceQuality {
   std::uint16_t flags = 0;
   std::uint32_t unproved_error_ns = 0;  // Of the system clock against its source. 0 if there is no estimate.
 
-  static constexpr std::uint16_t kThroughChronyd = 1;  // It is chronyd that keeps the system clock.
+  static constexpr std::uint16_t kThroughChronyd = 1;  // It keeps the clock, perhaps as a copy of a card.
   static constexpr std::uint16_t kUnreached = 2;  // The clock has not settled on its source since the boot.
 };
 

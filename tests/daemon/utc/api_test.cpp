@@ -9,7 +9,7 @@
 
 #include "clock/page/epoch.h"
 #include "clock/page/rig.h"
-#include "daemon/utc/error_estimate.h"
+#include "daemon/utc/source_chain.h"
 #include "library/api/translator.h"
 
 namespace cotime::clock {
@@ -168,12 +168,20 @@ TEST_F(HostQuality, IsUnknownWithNoAnswerAnOldOneOrAClockThatCannotDateIt) {
 }
 
 TEST(ErrorEstimate, IsTheWorstRecentSumAndNoneIfThatDoesNotFit) {
-  host::ErrorEstimate estimate;
-  EXPECT_EQ(estimate.add({0ns}), 1);
-  EXPECT_EQ(estimate.add({-300ns, 40ns}), 340);
-  for (int answer = 1; answer < 16; ++answer) EXPECT_EQ(estimate.add({5ns}), 340);
-  EXPECT_EQ(estimate.add({5ns}), 5);
-  EXPECT_EQ(estimate.add({Nanos::min(), Nanos::min()}), 0);
+  host::SourceJudge judge(false);
+  Nanos asked{};
+  const auto estimate_after = [&](Nanos chronyds, Nanos ptp4ls) {
+    constexpr auto kFollowing = records::SourceState::kFollowing;
+    const host::Links links{
+        .chronyd = {{.source = {.state = kFollowing, .offset = chronyds}, .is_reference_clock = true}},
+        .ptp4l = {{{.state = kFollowing, .offset = ptp4ls}}}};
+    return judge.judge(links, asked += 500ms).quality.unproved_error_ns;
+  };
+  EXPECT_EQ(estimate_after(0ns, 0ns), 1);
+  EXPECT_EQ(estimate_after(-300ns, 40ns), 340);
+  for (int answer = 1; answer < 16; ++answer) EXPECT_EQ(estimate_after(5ns, 0ns), 340);
+  EXPECT_EQ(estimate_after(5ns, 0ns), 5);
+  EXPECT_EQ(estimate_after(Nanos::min(), Nanos::min()), 0);
 }
 
 TEST_F(Api, AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh) {

@@ -1,5 +1,6 @@
 // Each set-up that the manual names, with a true offset for each clock, while its parts die, stall and
 // restart.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "daemon/utc/source_chain.h"
