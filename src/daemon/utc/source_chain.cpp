@@ -127,7 +127,8 @@ SourceAnswer SourceJudge::judge(const Links& links, Nanos now) {
                       .is_young = now - watched_since_ < kEstimateCovers};
   if (chain.error_ns) answer.quality.unproved_error_ns = worst_error(*chain.error_ns, now);
   // On a server, a chronyd that steers the clock states an error, so the kernel's word speaks for itself.
-  const bool is_on_server = links.chronyd && follows(links.chronyd->source) && !links.chronyd->is_reference_clock;
+  const bool is_on_server =
+      links.chronyd && follows(links.chronyd->source) && !links.chronyd->is_reference_clock;
   if (chain.has_chronyd && !is_on_server) answer.quality.flags |= SourceQuality::kThroughChronyd;
   const bool has_settled = following_since_ &&
                            (!chain.may_step || now - *following_since_ >= kFirstStepsLast) &&

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "daemon/utc/error_estimate.h"
+#include "common/base/kernel_clocks.h"
 #include "protocol/transport/deadline_store.h"
 
 namespace cotime::host {
@@ -25,11 +25,11 @@ records::Translation left_in(const PortTable& port_table) {
 
 std::optional<SourceAnswer> SharedWriterState::hear_source(HostTime now) {
   auto answer = answers->read();
-  if (!answer || answer->number == 0) return std::nullopt;
+  if (!answer || answer->number == 0) return answer;
   if (answer->number != answer_heard) {
-    heard_at = now;
+    heard_at = now - (read_clock(CLOCK_BOOTTIME) - answer->made);
     answer_heard = answer->number;
-    reference.news().notes->time_daemon.write(answer->source.program);
+    reference.news().notes->time_daemon.write(answer->expected);
   }
   answer->source.heard = heard_at;
   return answer;
@@ -100,7 +100,10 @@ void TranslationWriter::keep(HostTime now, const PortTable& port_table) {
   SystemClockModel& model = state_.model;
   model.note(writer_state_.clock.setting());
   kernel_ = writer_state_.kernel.read().value_or(kernel_);
-  if (!seen || !model.add(*seen, kernel_, reference_.timescale())) return;
+  if (!seen) return;
+  hear_source(seen->after, port_table);
+  kernel_.awaits_first_steps = word_.awaits_first_steps();
+  if (!model.add(*seen, kernel_, reference_.timescale())) return;
   if (const auto& setting = model.setting()) state_.boot = seen->before - (seen->utc - setting->least);
   publish(port_table);
 }
@@ -108,7 +111,21 @@ void TranslationWriter::keep(HostTime now, const PortTable& port_table) {
 void TranslationWriter::break_off(const PortTable& port_table) {
   if (!catch_up()) return;
   state_.model.note(writer_state_.clock.setting());
-  if (state_.model.break_off()) publish(port_table);
+  if (!state_.model.break_off()) return;
+  word_ = {state_.published.source, state_.published.quality};
+  publish(port_table);
+}
+
+void TranslationWriter::hear_source(HostTime now, const PortTable& port_table) {
+  const records::Translation last = has_inherited_ ? state_.published : left_in(port_table);
+  SourceWord word{last.source, last.quality};
+  if (last.segment.timescale != reference_.timescale()) {
+    // Its date means nothing now. Without notes, it may be another host's, which a VM has brought.
+    word.source.heard = HostTime::max();
+    if (!has_inherited_) word = SourceWord::at_boot();
+  }
+  answer_ = writer_state_.hear_source(now).value_or(answer_);
+  word_ = word.after(answer_, now);
 }
 
 // Adds to the model's translation what the counter of dropouts and the time daemon say.
@@ -123,17 +140,12 @@ void TranslationWriter::complete_translation(const PortTable& port_table) {
   static_cast<void>(counter.add(translation, !port_table.members.empty()));
   translation.utc_dropouts = counter.dropouts().count;
 
-  answer_ = writer_state_.hear_source(translation.segment.until).value_or(answer_);
-  translation.source = answer_.source;
-  translation.quality = answer_.quality;
-  // ptp4l may steer only a network card's clock, while an NTP client keeps the system clock.
-  if (answer_.source.program == records::SourceProgram::kPtp4l) {
-    translation.quality.unproved_error_ns =
-        estimate_with(answer_.quality.unproved_error_ns, kernel_.ntp_clients_error);
-  }
+  translation.source = word_.source;
+  translation.quality = word_.quality;
+  translation.standing = word_.standing(kernel_.word);
   // A program that tells the kernel that it keeps the clock is a time daemon, though it cannot be asked. The
   // warning must not end when that program dies or loses its server.
-  if (answer_.found_nobody != 0) {
+  if (answer_.found_nobody) {
     state_.has_unknown_keeper |= translation.standing.synchronized != 0;
     if (state_.has_unknown_keeper) translation.source.state = records::SourceState::kUnreachable;
   }
@@ -150,26 +162,20 @@ void TranslationWriter::publish(const PortTable& port_table) {
 
   using Snapshot = transport::Snapshot<records::Translation>;
   const auto unfinished = std::exchange(unfinished_, std::nullopt);
-  records::Translation translation = state_.published;
+  const records::Translation& translation = state_.published;
   const records::Segment& segment = translation.segment;
   const auto snapshot = Snapshot::of(translation);
   for (const Member& member : port_table.members) {
     if (writer_state_.role == Role::kStandby && member.region().host_status.timescale != segment.timescale)
       continue;
     transport::TranslationPage& page = member.region().translations;
-    auto last = unfinished || answer_.number == 0 ? page.last_published() : std::nullopt;
+    auto last = unfinished ? page.last_published() : std::nullopt;
     if (last && last->segment.timescale != segment.timescale) last.reset();
     // A page that missed a sample would have a gap in its history.
     if (last && unfinished && last->segment.until < unfinished->segment.until &&
         !show(page, Snapshot::of(*unfinished), unfinished->segment))
       return;
-    // Until this process has an answer, each guest keeps the last one's.
-    const bool keeps_source = last && answer_.number == 0;
-    if (keeps_source) {
-      translation.source = last->source;
-      translation.quality = last->quality;
-    }
-    if (!show(page, keeps_source ? Snapshot::of(translation) : snapshot, segment)) return;
+    if (!show(page, snapshot, segment)) return;
   }
 }
 
