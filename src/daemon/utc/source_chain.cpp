@@ -133,7 +133,9 @@ SourceAnswer SourceJudge::judge(const Links& links, Nanos now) {
   const bool has_settled = following_since_ &&
                            (!chain.may_step || now - *following_since_ >= kFirstStepsLast) &&
                            size_of(chain.offset) <= real(std::max(chain.doubt, records::kNearItsSource));
-  if (!has_settled) answer.quality.flags |= SourceQuality::kUnreached;
+  // Of an NTP client that cannot be asked, the kernel's word is all there is.
+  const bool is_kept_by_another = !links.chronyd && links.kernel.is_ntp_clients;
+  if (!has_settled && !is_kept_by_another) answer.quality.flags |= SourceQuality::kUnreached;
   return answer;
 }
 

@@ -66,6 +66,11 @@ TEST_F(FirstSteps, OfLinuxptpEndOnlyOnceTheSystemClockFollowsTheCard) {
   EXPECT_FALSE(awaits_after(1s, links));
 }
 
+TEST_F(FirstSteps, OfAnNtpClientThatCannotBeAskedEndWithItsWordToTheKernel) {
+  EXPECT_FALSE(awaits_after(1s, {.kernel = {.standing = {.synchronized = 1}, .is_ntp_clients = true},
+                                 .ptp4l = {{{SourceState::kLost, SourceProgram::kPtp4l}}}}));
+}
+
 // Its clock is never steered, whatever the kernel is made to state.
 class SteadyClock : public testing::Test {
  protected:

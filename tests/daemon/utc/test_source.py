@@ -41,7 +41,8 @@ def test_each_state_reaches_every_view(plant):
         wait_for_metrics(address, f"cotime_host_source_state {STATES.index(state)}")
         assert words in cotime("status", "--clock", plant.clock("press")).stdout
         assert words in cotime("status", "--regions", plant.regions).stdout
-        [link] = [link for link in plant.in_guest("press", "doctor")["links"] if words in link["detail"]]
+        [link] = [link for link in plant.in_guest("press", "doctor")["links"] if link["link"] == "utc"]
+        assert words in link["detail"]
         assert bool(link.get("fix")) == (state != "following")
 
     address = plant.free_address()
