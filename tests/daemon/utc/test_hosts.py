@@ -231,7 +231,8 @@ def test_the_doctor_names_what_a_host_and_its_guest_lack_for_a_cell(plant):
         return started
 
     host = Host(plant, "north", about_now(), limit=0)
-    unset = ["steering_limit_ppm is not set", "the host is not known to follow a source: its source is unknown",
+    unset = ["steering_limit_ppm is not set",
+             "the host is not known to follow a source: its source is unknown",
              "may_change_epoch is not set"]
     assert lacks(host.on_host("doctor", "--cell", expect=1)) == unset
     assert lacks(host.in_guest("press", "doctor", "--cell", expect=1)) == unset
