@@ -499,6 +499,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A marked jump is logged as `found_wrong` if its marker is lost with the region](lost-marker-is-found-wrong.md) | **open** |
 | [A reboot that repeats dates hides the end of the last boot](reboot-repeats-unwatched-dates.md) | **open** |
 | [A process guest that is launched again stays unknown](relaunch-stays-unknown.md) | **open** |
+| [A reboot stretches an old `guest_stopped` over the time since the VM's return](stop-outlasts-the-guests-return.md) | **open** |
 | [Two steps of the system clock that nobody saw hide a second pass](two-unseen-steps-hide-a-pass.md) | **open** |
 | [A marker with no date makes the dropout before it planned](undated-marker-excuses-a-dropout.md) | **proved limit** |
 | [`audit` and `events` never ended beside a hung disk](audit-hangs-behind-the-daemon.md) | fixed |
@@ -661,11 +662,14 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [`attach` gives an NVDIMM to a VM whose own arguments turn ACPI off](nvdimm-is-attached-without-acpi.md) | **open** |
 | [After a DIMM is plugged in, a restart of libvirtd ends an attached VM](plugged-memory-ends-an-attached-vm.md) | **open** |
 | [A post-copy migration loses a VM that has the `nvdimm` carrier](post-copy-loses-an-nvdimm-vm.md) | **open** |
 | [An attached ivshmem device is blank when it is plugged in again](replugged-device-is-blank.md) | **open** |
 | [A guest's boot brings back PCI devices that the user has removed](rescan-brings-back-removed-devices.md) | **open** |
 | [A real-time guest that has been restored hangs at power-off](restored-real-time-guest-hangs-at-its-end.md) | **open** |
+| [A transient VM with a space in its name is another guest at each start](transient-vm-changes-its-name.md) | **open** |
+| [An attached VM does not start on a host that confines no VM by default](unconfined-vm-is-not-let-in.md) | **open** |
 | [A VM that has never been let run counts as a broken guest](unused-launch-is-a-broken-guest.md) | **open** |
 | [`detach` leaves PCI controllers behind](detach-leaves-controllers.md) | **proved limit** |
 | [The `<clock>` that `attach` adds fails libvirt's schema](added-clock-fails-the-schema.md) | fixed |

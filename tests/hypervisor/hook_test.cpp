@@ -376,6 +376,23 @@ TEST_F(Hook, VmsWhoseNamesAndUuidsLookAlikeKeepTheirOwnRegions) {
   EXPECT_EQ(regions::guest_names(regions.path()).size(), 2U);
 }
 
+// libvirt draws a new UUID each time that it creates a VM from a file with none.
+TEST_F(Hook, ATransientVmIsTheSameGuestAtEachStart) {
+  const auto guests_at_a_start = [this](const Definition& definition) {
+    run("prepare", definition);
+    auto names = regions::guest_names(regions.path());
+    run("release", definition);
+    EXPECT_EQ(names.size(), 1U);
+    return names;
+  };
+  const auto keeps_its_guest = [&](const char* name) {
+    const Definition first = attached({.name = name});
+    return guests_at_a_start(first) == guests_at_a_start(with_another_uuid(first));
+  };
+  EXPECT_TRUE(keeps_its_guest("press-1"));
+  known_bug("transient-vm-changes-its-name", keeps_its_guest("press 1"));
+}
+
 TEST_F(Hook, ALaunchThatNeverRanGivesUpItsName) {
   run("prepare", attached(), 0);  // Its libvirtd is dead.
   const auto again = launch(with_another_uuid(attached()));

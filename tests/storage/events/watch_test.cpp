@@ -5,6 +5,7 @@
 #include "storage/events/ledger.h"
 #include "storage/events/timescales.h"
 #include "support/fake_agent.h"
+#include "support/known_bug.h"
 
 namespace cotime::events {
 namespace {
@@ -233,6 +234,24 @@ TEST_F(WatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {
   watch = Watch();
   recover(Cause::kMarker, 1s, 100s);
   EXPECT_THAT(look(102s), ElementsAre("marker 1+100"));
+}
+
+// The report holds four dropouts, so it no longer tells of the one with which the guest left.
+TEST_F(WatchTest, AStopEndsAtTheGuestsReturnHoweverManyDropoutsItHadElsewhere) {
+  log(watch.region_gone({{}, {kUtcOffset + 2s}}));
+  watch = Watch();
+  for (const Nanos began : {1s, 10s, 20s, 30s, 40s}) recover(Cause::kMarker, began, 2s);
+  report.time = HostTime{43s};
+  look(43s);
+
+  report = synced_report();
+  report.first_agent_id = 2;
+  report.history.numbered(0).length = 500s;
+  report.synced_until = HostTime{530s};
+  ASSERT_THAT(look(501s), testing::Contains("guest_rebooted 43+457"));
+  const Incident stop = standing(lines).front();
+  ASSERT_EQ(stop.cause, "guest_stopped");
+  known_bug("stop-outlasts-the-guests-return", stop.length.value_or(0s) <= 41s);
 }
 
 TEST_F(WatchTest, AGuestWhoseNextRegionStaysBlankHasStopped) {
