@@ -223,6 +223,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [On a steered reference, a crowd does not slow its rounds, and drops out](steered-crowd-never-slows-down.md) | **open** |
 | [Busy guests are late beside real-time loops of 80% or more, or at 64 to a core](busy-guests-beside-heavy-real-time-loops.md) | **open** |
 | [A crowd that boots at once on a few cores can take over 3 s](crowd-boots-late.md) | **open** |
 | [In a boot of 128 guests to a core, one that was early could drop out](dense-boot-outlasts-a-young-margin.md) | **open** in part, under [busy guests](busy-guests-beside-heavy-real-time-loops.md) |
@@ -444,6 +445,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [An agent that stops beside a waiting disk keeps no time for 1.2 s](stop-beside-a-waiting-disk-keeps-no-time.md) | **open** |
 | [A calibration that both disks lose is gone, and nothing says so](both-copies-lost-unreported.md) | **proved limit** |
 | [An acknowledged save was replaced on both disks by an older one that had failed](acknowledged-save-rolled-back.md) | fixed |
 | [Agents that share a state folder could erase each other's records](agents-erase-each-others-records.md) | fixed |

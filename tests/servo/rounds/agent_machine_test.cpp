@@ -385,6 +385,29 @@ TEST(AgentMachine, AnOwnOscillatorIsCheckedEvery9MsInAnyCrowd) {
     EXPECT_LE(longest_unchecked(guests, guests, 2), 130ms) << guests;
 }
 
+// At the usual rate, the rounds of so many fill the host's four cores.
+int rounds_a_second_among_480(double steering_limit_ppm) {
+  constexpr std::size_t kGuests = 480;
+  World world(kTick, true);
+  world.counter_ahead = 5h;
+  world.leg = 125ns;
+  world.host.least_period = least_period(kGuests);
+  world.host.demand = kGuests;
+  world.host.cores_to_spin_on = cores_to_spin_on(4, true);
+  world.host.steering_limit_ppm = steering_limit_ppm;
+  world.run_for(5s);
+  EXPECT_GT(world.margin(), 300ms);
+  return world.run_for(1s).rounds;
+}
+
+TEST(AgentMachine, ACrowdMakesFewerRoundsOnASteeredReferenceToo) {
+  constexpr int kUsual = 1s / kTick;
+  EXPECT_LE(rounds_a_second_among_480(0), kUsual / 2 + 1);
+  const int steered = rounds_a_second_among_480(1);
+  known_bug("steered-crowd-never-slows-down", steered <= kUsual / 2 + 1);
+  EXPECT_LE(steered, kUsual + 1);
+}
+
 TEST(AgentMachine, ADaemonThatLivesAndSeldomAnswersDoesNotStartThe3SecondsAgain) {
   World world;
   const HostTime began = world.now;
