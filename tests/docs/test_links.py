@@ -34,6 +34,6 @@ def test_no_link_is_broken():
 
 
 def test_the_guide_sends_an_upgrade_to_the_checks_of_this_release():
-    release = re.search(r"^## ([\d.]+)", prose(SOURCE / "CHANGELOG.md"), re.MULTILINE)[1]
+    release = re.search(r"^## (\S+)", prose(SOURCE / "CHANGELOG.md"), re.MULTILINE)[1]
     upgrades = prose(SOURCE / "docs/guide/rollout.md").partition("\n## Upgrades\n")[2]
-    assert re.search(r"CHANGELOG\.md#(\d+)", upgrades)[1] == release.replace(".", "")
+    assert re.search(r"CHANGELOG\.md#(\w+)", upgrades)[1] == release.replace(".", "").lower()

@@ -20,9 +20,12 @@ endif()
 cotime_check(build_packages "build;long" PROCESSORS 12
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/package ${PROJECT_BINARY_DIR}/packages
   ENVIRONMENT ${caching} PROPERTIES FIXTURES_SETUP packages)
-cotime_check(build_packages_0.7.0 "build;long" PROCESSORS 12
-  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release 9da0c2ea ${PROJECT_BINARY_DIR}/packages-0.7.0
+cotime_check(build_packages_0.8.0 "build;long" PROCESSORS 12
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release ee644971 ${PROJECT_BINARY_DIR}/packages-0.8.0
   ENVIRONMENT ${caching} PROPERTIES FIXTURES_SETUP old_packages SKIP_RETURN_CODE 77)
+cotime_check(build_library_0.7.0 "build;long" PROCESSORS 4
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release 9da0c2ea ${PROJECT_BINARY_DIR}/library-0.7.0 --library
+  PROPERTIES FIXTURES_SETUP old_library SKIP_RETURN_CODE 77)
 # A test that needs the last release's packages gets this one's too.
 set_property(TEST build_packages APPEND PROPERTY FIXTURES_SETUP old_packages)
 
@@ -83,3 +86,4 @@ cotime_pytest(mixed_releases "live;long" PROCESSORS 4 PARTS 4 FIXTURES_REQUIRED 
 cotime_pytest(mixed_readers long PROCESSORS 2 FIXTURES_REQUIRED old_packages)
 cotime_pytest(mixed_consent long PROCESSORS 2 WAITS PARTS 3 FIXTURES_REQUIRED old_packages)
 cotime_pytest(earlier_programs "live;long" FIXTURES_REQUIRED old_packages)
+set_property(TEST packaging_earlier_programs APPEND PROPERTY FIXTURES_REQUIRED old_library)

@@ -4,10 +4,10 @@ import pytest
 
 from rig import PACKAGES, PREFIX
 
-RELEASES = {"old": PREFIX / "packages-0.7.0", "new": PACKAGES}
+RELEASES = {"old": PREFIX / "packages-0.8.0", "new": PACKAGES}
 
 needs_old_packages = pytest.mark.skipif(not (RELEASES["old"] / "complete").exists(),
-                                        reason="0.7.0's packages need a git clone with its history")
+                                        reason="0.8.0's packages need a git clone with its history")
 
 
 def assert_same_timescale(tally, before, step):

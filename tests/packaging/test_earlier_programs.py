@@ -1,4 +1,4 @@
-"""Programs that were built with the earlier release's headers and library run on this one, with no rebuild.
+"""Programs that were built with an earlier release's headers and library run on this one, with no rebuild.
 
 Part of each wait is inline, so they hold some of that release's code.
 """
@@ -12,9 +12,10 @@ from rig import (LIBRARIES, PREFIX, SOURCE, agent_command, cotime, daemon_comman
 pytestmark = needs_old_packages
 
 
-@pytest.fixture
-def build(tmp_path):
-    root = extract_packages(tmp_path / "old", "libcotime0", "libcotime-dev", packages=RELEASES["old"])
+@pytest.fixture(params=["0.7.0", "0.8.0"])
+def build(request, tmp_path):
+    root = PREFIX / "library-0.7.0" if request.param == "0.7.0" else extract_packages(
+        tmp_path / "old", "libcotime0", "libcotime-dev", packages=RELEASES["old"])
 
     def build_one(example, *compiler):
         run(*compiler, "-O2", f"-I{root}/usr/include", SOURCE / "examples" / example, f"-L{root}/{LIBRARIES}",

@@ -33,7 +33,7 @@ def test_a_calibration_of_0_3_0_is_used_from_either_copy(kept, regions, start, t
         wait_for(lambda: shown()["started_from"] == SAVED["version"], 20, "use of the calibration")
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
 @pytest.mark.parametrize("machine", ["host", "guest"])
 def test_every_field_of_every_line_of_an_event_log_is_listed(release, machine, tmp_path):
     folder = shutil.copytree(FIXTURES / f"stored-by-{release}" / machine, tmp_path / machine)
@@ -50,7 +50,7 @@ def test_every_field_of_every_line_of_an_event_log_is_listed(release, machine, t
     assert json.loads(period.stdout) == listed
 
 
-@pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])
+@pytest.mark.parametrize("release", ["0.6.0", "0.7.0", "0.8.0"])
 @pytest.mark.parametrize("machine", ["host", "guest"])
 def test_the_records_and_the_roll_give_the_audit_that_their_own_release_gave(release, machine, tmp_path):
     def moment(key):

@@ -7,7 +7,7 @@ import pytest
 from image import REAL_TIME_KERNEL
 from installing import image_with_dpkg, install
 from releases import needs_old_packages
-from rig import LIBRARIES, daemon_command, wait_for
+from rig import daemon_command, wait_for
 from vm import WORKING_BOUND_NS, Vm, await_bound, provision
 
 pytestmark = needs_old_packages
@@ -16,7 +16,6 @@ PACKAGES = ("cotime-guest", "cotime-tools", "libcotime0", "python3-cotime")
 UNITS = "/etc/systemd/system"
 APPARMOR_RULES = "/etc/apparmor.d/local/abstractions/libvirt-qemu"
 APPLICATION = "import cotime; clock = cotime.Clock(); print(clock.now().error_ns < 10**6, clock.is_member())"
-LEFTOVERS = "find /etc /usr/lib /run -name 'cotime-kept*' -o -name kept.conf -o -lname '/run/cotime*kept/*'"
 STANDBYS_TRACES = ("find /etc/systemd /usr/lib/systemd /var/lib/systemd -name 'cotime-standby*'; "
                    "grep -ls -e '--stand[b]y' /proc/[0-9]*/cmdline; true")
 SLEEP_HOOK = "/lib/systemd/system-sleep/cotime-host"
@@ -32,30 +31,6 @@ def vm(regions, start, tmp_path):
     return vm
 
 
-def test_an_unfinished_upgrade_from_0_5_0_is_refused_and_a_finished_one_is_cleaned_up(vm):
-    """0.7.0's own scripts make that state, since dpkg is told that what they replace is 0.5.0."""
-    def state():
-        return vm.sh("dpkg-query -W; md5sum /usr/bin/cotime*; systemctl show -P MainPID cotime-guest")
-
-    install(vm, "old")
-    await_bound(vm)
-    vm.sh("sed -i s/0[.]7[.]0/0.5.0/ /var/lib/dpkg/status; "
-          f"ln -s libcotime.so.0 /{LIBRARIES}/libcotime.so.0.5.0")
-    assert "the earlier agent goes on serving" in install(vm, "old")
-    before = state()
-    said, status = vm.attempt("/usr/bin/dpkg --force-depends --install /new/*.deb 2>&1")
-    assert status == 1 and said.count("upgrade from 0.5.0 to 0.7.0 is unfinished") == len(PACKAGES)
-    assert state() == before
-
-    vm.sh("/usr/libexec/cotime/finish-upgrade")
-    assert vm.sh(LEFTOVERS)
-    install(vm, "new")
-    assert not vm.sh(LEFTOVERS)
-    assert "finish-upgrade" not in vm.show("cotime-guest", "ExecStop")
-    await_bound(vm)
-    assert vm.sh("python3 /etc/application.py") == "True True"
-
-
 def test_a_controller_starts_and_a_moved_folder_is_written_after_each_change_of_release(vm):
     vm.write(f"{UNITS}/plc.service", "[Service]", "Type=oneshot", "ExecStart=python3 /etc/application.py",
              "TemporaryFileSystem=/run", "BindPaths=/run/cotime")
@@ -63,11 +38,12 @@ def test_a_controller_starts_and_a_moved_folder_is_written_after_each_change_of_
     vm.write(f"{UNITS}/cotime-guest.service.d/state.conf", "[Service]",
              "ExecStartPre=-+/usr/libexec/cotime/state-folder %N /srv/time")
     vm.sh("mkdir -p /srv/time")
-    for release in ("new", "old"):
+    for release in ("old", "new", "old"):
         install(vm, release)
         await_bound(vm)
         wait_for(lambda: vm.attempt("cotime calibration save")[1] == 0, 60, "save")
         vm.sh("systemctl start plc")
+        assert vm.sh("python3 /etc/application.py") == "True True"
         assert vm.sh("su nobody -c 'python3 /etc/application.py'") == "True False"
 
 
@@ -97,18 +73,24 @@ def await_guests_bound(host, has_one=True):
 
 
 def goes_back_to_the_last_release_and_returns(host):
-    install(host, "old")
-    assert "/run/cotime-source" in host.sh("cat /proc/net/unix")
-    assert not host.sh(STANDBYS_TRACES)
+    """With the settings of the guide to cells."""
+    def has_both_sockets():
+        return {"/run/cotime-source", "/run/cotime-source-chronyd"} <= set(host.sh("cat /proc/net/unix").split())
+
+    host.write("/etc/cotime/host.conf.d/cell.toml", "may_change_epoch = true", "steering_limit_ppm = 10")
+    assert "cotime:" not in install(host, "old")
+    await_both(host)
+    assert has_both_sockets()
 
     earlier = pid_of(host, "host")
     host.write("/etc/cotime/host.conf.d/wrong.toml", "nonsense = 1")
+    host.sh("systemctl stop cotime-standby")
     assert "the earlier daemon goes on serving" in install(host, "new")
     assert pid_of(host, "host") == earlier
     host.sh("systemctl stop cotime-standby; rm /etc/cotime/host.conf.d/wrong.toml")
     install(host, "new")
     await_both(host)
-    assert "/run/cotime-source" in host.sh("cat /proc/net/unix")
+    assert has_both_sockets()
 
 
 def keeps_its_standby_while_the_new_daemon_fails(host):

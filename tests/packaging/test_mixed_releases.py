@@ -143,8 +143,7 @@ def test_every_mix_sees_a_pause_and_keeps_what_was_stored(first, then, order, ro
                 plant.pause(guest)
             time.sleep(2.5)  # The logs are flushed, and there is evidence to save.
             status = plant.cotime("press", "status")
-            both_new = plant.releases["host"] == plant.releases["press"] == "new"
-            assert (status.get("uses_stated_rate", False), status["contradictions"]) == (both_new, 0)
+            assert (status["uses_stated_rate"], status["contradictions"]) == (True, 0)
             saved = {guest: plant.cotime(guest, "calibration", "save") for guest in GUESTS}
             logged = plant.events(machine)
             assert logged
@@ -160,24 +159,34 @@ def test_every_mix_sees_a_pause_and_keeps_what_was_stored(first, then, order, ro
                 assert machine != guest or shown["started_from"] >= saved[guest]["version"]
 
 
-def test_guests_of_the_last_release_gain_from_a_standby_which_gives_way_to_that_daemon(roots, start, regions,
-                                                                                       shared):
-    plant = MixedPlant(roots, start, regions, shared, "old")
-    plant.install("host", "new")
-    standby = start([roots["new"] / "usr/bin/cotime-host", "--standby", "--regions", regions],
-                    env=plant.environment("new"), stderr=subprocess.PIPE)
-    assert any(b"standing by for 2 guests" in line for line in standby.stderr)
-    with StolenTime(CORES) as stolen:
+@pytest.mark.parametrize("first, then", [("old", "new"), ("new", "old")])
+def test_a_standby_serves_until_the_other_releases_can(first, then, roots, start, regions, shared):
+    """In the packages' order. Each absence of the daemon lasts twice the margin of an own oscillator."""
+    def start_standby(release):
+        standby = start([roots[release] / "usr/bin/cotime-host", "--standby", "--regions", regions],
+                        env=plant.environment(release), stderr=subprocess.PIPE)
+        assert any(b"standing by for 2 guests" in line for line in standby.stderr)
+        return standby
+
+    def replace_daemon():
         plant.programs.pop("host").kill()
-        time.sleep(3)  # Twice the margin of an own oscillator.
-        plant.install("host", "old")
+        time.sleep(3)
+        plant.install("host", then)
+
+    plant = MixedPlant(roots, start, regions, shared, first)
+    standby = start_standby(first)
+    with StolenTime(CORES) as stolen:
+        replace_daemon()
+        replace_daemon()  # The first release's standby has now been briefed by the other's daemon.
+        standby.terminate()
+        standby.wait(5)
+        start_standby(then)
+        replace_daemon()
     for name, application in plant.applications.items():
         tally = application.tally()
         if tally["synced"] < tally["readings"]:
             require_quiet_machine(stolen.frozen_s())
         assert_undisturbed(tally, plant.last[name], name)
-    assert any(b"standing down" in line for line in standby.stderr)
-    wait_for(lambda: "guest-press" not in Path(f"/proc/{standby.pid}/maps").read_text(), 10, "its letting go")
 
 
 def test_a_guest_of_the_last_release_is_called_good_only_with_grounds(roots, start, regions, shared):

@@ -55,7 +55,7 @@ def detached_by_the_old_release(folder, extra, carrier="pmem"):
     return file.read_text()
 
 
-@pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
+@pytest.mark.parametrize("carrier", ["pmem", "nvdimm", "ivshmem"])
 @pytest.mark.parametrize("own", [[], ["-global", "a.b=1"]], ids=["alone", "beside_the_users"])
 def test_the_old_release_detaches_without_a_trace(tmp_path, own, carrier):
     text = detached_by_the_old_release(tmp_path, with_arguments(*own) if own else "", carrier)

@@ -1,7 +1,6 @@
 """The packages refuse an unsafe upgrade. The real dpkg unpacks them into a folder, as if a machine."""
 
 import os
-import struct
 import subprocess
 
 import pytest
@@ -15,8 +14,7 @@ NAMES = ("cotime-guest", "cotime-host", "cotime-sim", "cotime-tools", "libcotime
 class Machine:
     def __init__(self, folder):
         self.folder, self.root = folder, folder / "root"
-        for name in ("run/cotime", "usr/lib/cotime-kept/usr", "var/lib/dpkg"):
-            (self.root / name).mkdir(parents=True)
+        (self.root / "var/lib/dpkg").mkdir(parents=True)
 
     def dpkg(self, *arguments):
         return subprocess.run(["dpkg", f"--root={self.root}", f"--log={self.folder}/log", "--force-not-root",
@@ -37,9 +35,6 @@ class Machine:
         run("dpkg-deb", "--build", tree)
         assert self.dpkg("--install", f"{tree}.deb").returncode == 0
 
-    def leave_page(self, layout):
-        (self.root / "run/cotime/clock").write_bytes(struct.pack("<8sQ", b"whatever", layout))
-
     def versions(self):
         return set(run("dpkg-query", f"--root={self.root}", "-Wf", "${Version}\n").stdout.split())
 
@@ -56,7 +51,7 @@ class Machine:
     def assert_accepts(self):
         result = self.unpack()
         assert result.returncode == 0, result.stderr
-        assert len(self.versions()) == 1 and self.versions() != {"0.7.0"}
+        assert len(self.versions()) == 1 and (self.root / "usr/bin/cotime").exists()
 
 
 @pytest.fixture
@@ -64,32 +59,24 @@ def machine(tmp_path):
     return Machine(tmp_path)
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.5.0", "0.6.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.6.0", "0.7.0"])
 def test_every_package_refuses_an_earlier_release(machine, version):
     for name in NAMES:
         machine.install_stand_in(name, version)
-    machine.assert_refuses("Upgrade every cotime package to 0.7.0 first")
+    machine.assert_refuses("Upgrade every cotime package to 0.8.0 first")
 
 
 @pytest.mark.parametrize("name", NAMES)
 def test_one_earlier_package_is_enough_until_it_is_removed(machine, name):
-    machine.install_stand_in(name, "0.6.0")
-    machine.assert_refuses(f"{name} is at 0.6.0")
+    machine.install_stand_in(name, "0.7.0")
+    machine.assert_refuses(f"{name} is at 0.7.0")
     assert machine.dpkg("--remove", name).returncode == 0
     machine.assert_accepts()
 
 
-@pytest.mark.parametrize("sign", ["run/cotime-kept", "run/cotime/kept", "run/cotime/clock"])
-def test_every_package_refuses_until_the_upgrade_from_0_5_0_is_finished(machine, sign):
+def test_the_last_release_is_upgraded(machine):
     for name in NAMES:
-        machine.install_stand_in(name, "0.7.0")
-    if sign.endswith("kept"):
-        (machine.root / sign).symlink_to(machine.root / "usr/lib/cotime-kept/usr")
-    else:
-        machine.leave_page(2)
-    machine.assert_refuses("the upgrade from 0.5.0 to 0.7.0 is unfinished")
-    (machine.root / sign).unlink()
-    machine.leave_page(3)
+        machine.install_stand_in(name, "0.8.0")
     machine.assert_accepts()
 
 

@@ -59,8 +59,7 @@ class Plant:
         install(self.vm, release)
         for role in ("guest", "host"):
             self.assert_runs(role, release)
-        standby = {"new": "active", "old": "inactive"}[release]
-        wait_for(lambda: self.vm.show("cotime-standby", "ActiveState") == standby, 60, f"{standby} standby")
+        wait_for(lambda: self.vm.show("cotime-standby", "ActiveState") == "active", 60, "standby")
         assert "chrony" in self.await_margin()
         assert self.vm.sh(HASH_SETTINGS) == settings
         self.vm.sh("wget -q -O /dev/null http://127.0.0.1:9789/metrics; grep ^cotime: /etc/group")

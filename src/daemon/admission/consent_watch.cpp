@@ -2,25 +2,10 @@
 
 #include <set>
 
-#include "clock/page/epoch.h"
-#include "monitor/condition.h"
 #include "protocol/regions/replacement.h"
 
 namespace cotime::host {
 namespace {
-
-// An agent of 0.7.0 does not read HostInfo::may_change_epoch. So once it waits to leave another timescale, it
-// gets the consent of `cotime new-epoch`. That one would outlast the setting, so a silent agent gets none.
-void consent_for_old_agent(const platform::Mapping& mapping) {
-  const auto& region = mapping.as<transport::GuestRegion>();
-  if (region.host_status.consented_timescale != 0) return;
-  const auto late = monitor::past_booking(region, monitor::reference_now(region));
-  if (!late || *late > monitor::kRiddenOut) return;
-  const monitor::Condition condition = monitor::condition_of(region, false);
-  if (!condition.report || condition.release || condition.report->sync.needs_new_epoch == 0) return;
-  if (!clock::names_timescale(condition.report->epoch, region.host_status.timescale))
-    regions::give_consent(mapping, condition.report->epoch);
-}
 
 class ConsentWatch final : public Service {
  public:
@@ -30,7 +15,6 @@ class ConsentWatch final : public Service {
 
   void tick() override {
     for (const GuestView& guest : context_.guests()) {
-      if (context_.options.may_change_epoch) consent_for_old_agent(*guest.region);
       // Any guest may have answered under the last daemon.
       if (starting_ || guest.region->as<transport::GuestRegion>().host_status.consented_timescale != 0)
         asked_.insert(guest.region);

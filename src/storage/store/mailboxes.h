@@ -7,7 +7,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <cstring>
 #include <optional>
 
 #include "protocol/transport/checksummed.h"
@@ -41,51 +40,35 @@ struct Receipt {
   friend bool operator==(const Receipt&, const Receipt&) = default;
 };
 
-// Only the whole value is read. A program of 0.7.0 accepts it only beside a copy of its start, which ends
-// before the record's date, so that copy is still written.
 template <class T>
 class Mailbox {
  public:
-  using Start = std::array<std::byte, offsetof(T, record) + offsetof(Record, drafted)>;
+  explicit Mailbox(transport::Checksummed<T>& slot) : slot_(slot) {}
 
-  Mailbox(transport::Checksummed<Start>& start, transport::Checksummed<T>& whole)
-      : start_(start), whole_(whole) {}
+  [[nodiscard]] std::optional<T> read() const { return slot_.load().value(); }
 
-  [[nodiscard]] std::optional<T> read() const { return whole_.load().value(); }
-
-  // Unless it is there already. The start is cleared first, since 0.7.0 would take one that stands beside
-  // another's whole for a record with no date.
+  // Unless it is there already.
   void post(const T& value) const {
-    const std::optional<T> whole = read();
-    if (start_.load().value() == start_of(value) && whole == value &&
-        identical(whole->record, value.record) && identical(whole->measured_here, value.measured_here))
-      return;
-    start_.store({});
-    whole_.write(value);
-    start_.write(start_of(value));
+    const std::optional<T> there = read();
+    if (there != value || !identical(there->record, value.record) ||
+        !identical(there->measured_here, value.measured_here))
+      slot_.write(value);
   }
 
  private:
-  [[nodiscard]] static Start start_of(const T& value) {
-    Start start{};
-    std::memcpy(start.data(), &value, start.size());
-    return start;
-  }
-
-  transport::Checksummed<Start>& start_;
-  transport::Checksummed<T>& whole_;
+  transport::Checksummed<T>& slot_;
 };
 
 struct Mailboxes {
-  transport::Checksummed<Mailbox<Offer>::Start> start_of_offer;
-  transport::Checksummed<Mailbox<Receipt>::Start> start_of_receipt;
-  transport::Checksummed<Offer> whole_offer;
-  transport::Checksummed<Receipt> whole_receipt;
+  // Not spare: the programs of 0.8.0 write here.
+  transport::Checksummed<std::array<std::byte, 72>> unused_by_guest;
+  transport::Checksummed<std::array<std::byte, 80>> unused_by_host;
+  transport::Checksummed<Offer> offered;
+  transport::Checksummed<Receipt> received;
 
-  [[nodiscard]] Mailbox<Offer> offer() { return {start_of_offer, whole_offer}; }
-  [[nodiscard]] Mailbox<Receipt> receipt() { return {start_of_receipt, whole_receipt}; }
+  [[nodiscard]] Mailbox<Offer> offer() { return Mailbox{offered}; }
+  [[nodiscard]] Mailbox<Receipt> receipt() { return Mailbox{received}; }
 };
-static_assert(sizeof(Mailbox<Offer>::Start) == 72 && sizeof(Mailbox<Receipt>::Start) == 80);
 
 [[nodiscard]] inline Mailboxes& mailboxes_of(transport::GuestRegion& region) {
   static_assert(sizeof(Mailboxes) <= sizeof region.calibration);
