@@ -6,6 +6,8 @@
 
 **Cause.** `require_fit` looks for ACPI only among the definition's `<features>`.
 
-**Open.** Nothing has been tried. It could look through the VM's own arguments too, as the checks of the TSC and the memory do.
+**Fix.** It looks through the VM's own arguments too, so `attach` refuses, and `cotime vms` names a later edit as a hazard.
 
-**Test.** `test_a_vm_whose_own_arguments_turn_acpi_off_starts_or_is_refused_an_nvdimm`, in tests/packaging/test_definitions.py.
+**Cost.** None.
+
+**Test.** `test_a_vm_whose_own_arguments_turn_acpi_off_is_refused_an_nvdimm`, in tests/packaging/test_definitions.py.

@@ -6,6 +6,8 @@
 
 **Cause.** The hook learns QEMU's user from the `<seclabel model='dac'>` that libvirt adds at a start. With that setting libvirt gives it no such label, but still runs QEMU as the user that qemu.conf names. `HookSteps::start` then lets nobody in. `attach` refuses a VM whose own definition turns that label off, but cannot see qemu.conf.
 
-**Open.** Nothing has been tried in the product. libvirt's capabilities name that user as `<baselabel>`, which `attach` could read. A VM that names its user in a static label starts.
+**Fix.** With no label, the hook takes the owner of `/var/lib/libvirt/qemu`, which libvirt gives to that user as it starts. Reading `<baselabel>` from the capabilities lost: the hook may not call libvirt, and what `attach` had noted could be out of date on the next host.
 
-**Test.** `test_a_vm_starts_or_is_refused_on_a_host_that_confines_none_by_default`, in tests/packaging/test_definitions.py.
+**Cost.** None.
+
+**Test.** `test_a_vm_starts_on_a_host_that_confines_none_by_default`, in tests/packaging/test_definitions.py.

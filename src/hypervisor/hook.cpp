@@ -111,16 +111,14 @@ class HookSteps : Launcher {
 
   // libvirt has now chosen QEMU's user.
   void start() const {
-    const std::string user = definition_.qemu_user();
-    if (user.empty()) return;
     // An alias is in a folder that anybody can write, so the files go by their other names.
     const LaunchRecord record = launch_of(uuid_, places_).value_or(LaunchRecord{});
     const fs::path region = record.guest.empty() ? blank() : record.region;
     const fs::path ring = devices_.ring.empty() ? fs::path{} : regions::ring_path(definition_.regions());
     for (const fs::path& file : {region, ring}) {
-      if (fs::exists(file)) attempt([&] { grant(file, user_id(user)); });
+      if (fs::exists(file)) attempt([&] { grant(file, qemu_user()); });
     }
-    if (has_watcher()) attempt([&] { give_socket(devices_, user_id(user), static_cast<gid_t>(-1)); });
+    if (has_watcher()) attempt([&] { give_socket(devices_, qemu_user(), static_cast<gid_t>(-1)); });
   }
 
   // QEMU has the file open. Without the name, no other QEMU can open it.
@@ -150,6 +148,13 @@ class HookSteps : Launcher {
 
  private:
   [[nodiscard]] bool has_watcher() const { return devices_.carrier == regions::Carrier::kNvdimm; }
+
+  // A VM that libvirt does not confine has no label. It runs as qemu.conf's user, who is given that folder.
+  [[nodiscard]] uid_t qemu_user() const {
+    if (const std::string user = definition_.qemu_user(); !user.empty()) return user_id(user);
+    return platform::facts_of(platform::Descriptor::open(places_.root / "var/lib/libvirt/qemu", O_PATH))
+        .st_uid;
+  }
 
   void log(const std::string& trouble) const {
     ::syslog(LOG_WARNING, "VM %s is not vouched for: %s", definition_.name().c_str(), trouble.c_str());

@@ -19,6 +19,12 @@ std::string machine_of(const Definition& definition) {
   return definition.find("os/type").attribute("machine").value();
 }
 
+bool ends_acpi(const QemuOption& option) {
+  const auto properties = option.properties();
+  return option.is({"-no-acpi"}) || (option.is({"-machine", "-M"}) && properties.contains("acpi") &&
+                                     properties.at("acpi") != "auto" && !is_on(properties.at("acpi")));
+}
+
 // The devices that libvirt may yet give an address.
 std::size_t unplaced_devices(const Definition& definition) {
   constexpr const char* kOnPci =
@@ -129,6 +135,9 @@ void require_fit(const Definition& definition, regions::Carrier carrier) {
   }
   if (carrier == regions::Carrier::kNvdimm && definition.find("features/acpi").empty())
     throw BadInput("a guest finds an NVDIMM only through ACPI. Add <acpi/> to the VM's <features>");
+  if (carrier == regions::Carrier::kNvdimm &&
+      std::ranges::any_of(options_in(definition.arguments()), ends_acpi))
+    throw BadInput("a guest finds an NVDIMM only through ACPI, which an argument of the VM's own turns off");
   if (!definition.find("seclabel[@model = 'dac' and @type = 'none']").empty()) {
     throw BadInput(
         "with <seclabel type='none' model='dac'/>, libvirt does not say whom QEMU runs as, so it could not "

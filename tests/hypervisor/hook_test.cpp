@@ -354,6 +354,17 @@ TEST_F(Hook, OnlyAConsentThatHasHadNoAnswerReachesTheNextLaunch) {
   }
 }
 
+TEST_F(Hook, AConsentThatWasLeftForALaunchOutlastsItsLoadOnAnNvdimm) {
+  constexpr transport::HostConsent kConsent{1, 2, 3};
+  regions.write("unused-consent-guest-loaded", {reinterpret_cast<const char*>(&kConsent), sizeof kConsent});
+  const fs::path path = regions.path() / "guest-loaded";
+  make_region(path, regions::Carrier::kNvdimm);
+  const auto mapping = regions::map_region<GuestRegion>(path, platform::Access::kRead);
+  ASSERT_TRUE(mapping.as<GuestRegion>().consent.read().has_value());
+  renew_region(regions::open_entry(path, platform::Access::kWrite), path, {}, places);
+  known_bug("nvdimm-load-loses-a-consent", mapping.as<GuestRegion>().consent.read().has_value());
+}
+
 TEST_F(Hook, AnAnsweredConsentEndsThoughItsRegionIsDeletedWithNoDaemon) {
   constexpr transport::HostConsent kConsent{1, 2, 3};
   const auto running = launch(attached());

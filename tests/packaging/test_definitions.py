@@ -334,29 +334,20 @@ def test_a_vm_that_qemu_has_moved_above_a_tebibyte_starts_or_is_refused(host):
     host.virsh("start", "press")
 
 
-def starts_after_an_attempt_to_attach(host, carrier):
-    """It must start beforehand."""
-    host.virsh("start", "press")
-    host.virsh("destroy", "press")
-    host.run("sh", "-c", f"cotime attach press --carrier {carrier}; virsh start press; true")
-    return host.virsh("domstate", "press").strip() == "running"
-
-
 @pytest.mark.skipif(not IS_ROOT, reason="only root has other users")
-@known_bug("unconfined-vm-is-not-let-in")
-def test_a_vm_starts_or_is_refused_on_a_host_that_confines_none_by_default(host):
+@pytest.mark.parametrize("carrier", ["pmem", "nvdimm", "ivshmem"])
+def test_a_vm_starts_on_a_host_that_confines_none_by_default(host, carrier):
     with (host.root / "etc/libvirt/qemu.conf").open("a") as settings:
         settings.write("security_default_confined = 0\n")
     host.restart_libvirtd()
     host.define("press")
-    starts = starts_after_an_attempt_to_attach(host, "pmem")
-    with the_bug():
-        assert starts
+    host.cotime("attach", "press", "--carrier", carrier)
+    host.virsh("start", "press")
+    assert open_regions(host, "press") == ["press"]
 
 
-@known_bug("nvdimm-is-attached-without-acpi")
-def test_a_vm_whose_own_arguments_turn_acpi_off_starts_or_is_refused_an_nvdimm(host):
-    host.define("press", extra=with_arguments("-machine", "acpi=off"))
-    starts = starts_after_an_attempt_to_attach(host, "nvdimm")
-    with the_bug():
-        assert starts
+@pytest.mark.parametrize("own", [["-machine", "acpi=off"], ["-no-acpi"]])
+def test_a_vm_whose_own_arguments_turn_acpi_off_is_refused_an_nvdimm(host, own):
+    host.define("press", extra=with_arguments(*own))
+    assert "ACPI" in host.run("cotime", "attach", "press", "--carrier", "nvdimm", expect=2).stderr
+    host.virsh("start", "press")
