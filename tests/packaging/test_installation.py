@@ -75,7 +75,8 @@ def await_guests_bound(host, has_one=True):
 def goes_back_to_the_last_release_and_returns(host):
     """With the settings of the guide to cells."""
     def has_both_sockets():
-        return {"/run/cotime-source", "/run/cotime-source-chronyd"} <= set(host.sh("cat /proc/net/unix").split())
+        sockets = host.sh("cat /proc/net/unix").split()
+        return "/run/cotime-source" in sockets and "/run/cotime-source-chronyd" in sockets
 
     host.write("/etc/cotime/host.conf.d/cell.toml", "may_change_epoch = true", "steering_limit_ppm = 10")
     assert "cotime:" not in install(host, "old")
