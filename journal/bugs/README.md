@@ -664,14 +664,13 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
-| [`attach` gives an NVDIMM to a VM whose own arguments turn ACPI off](nvdimm-is-attached-without-acpi.md) | **open** |
+| [On `nvdimm`, a load loses the consent that was left for its launch](nvdimm-load-loses-a-consent.md) | **open** |
 | [After a DIMM is plugged in, a restart of libvirtd ends an attached VM](plugged-memory-ends-an-attached-vm.md) | **open** |
 | [A post-copy migration loses a VM that has the `nvdimm` carrier](post-copy-loses-an-nvdimm-vm.md) | **open** |
 | [An attached ivshmem device is blank when it is plugged in again](replugged-device-is-blank.md) | **open** |
 | [A guest's boot brings back PCI devices that the user has removed](rescan-brings-back-removed-devices.md) | **open** |
 | [A real-time guest that has been restored hangs at power-off](restored-real-time-guest-hangs-at-its-end.md) | **open** |
 | [A transient VM with a space in its name is another guest at each start](transient-vm-changes-its-name.md) | **open** |
-| [An attached VM does not start on a host that confines no VM by default](unconfined-vm-is-not-let-in.md) | **open** |
 | [A VM that has never been let run counts as a broken guest](unused-launch-is-a-broken-guest.md) | **open** |
 | [`detach` leaves PCI controllers behind](detach-leaves-controllers.md) | **proved limit** |
 | [The `<clock>` that `attach` adds fails libvirt's schema](added-clock-fails-the-schema.md) | fixed |
@@ -717,6 +716,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [On an overlay, `mark` voided the region in use](mark-voids-the-region-in-use.md) | fixed |
 | [Many calls of `mark NAME` at once ran out of time](marks-of-a-crowd-run-out-of-time.md) | fixed |
 | [Where /dev/shm has no access control lists, no VM gets its region](no-alias-without-access-lists.md) | fixed |
+| [`attach` gives an NVDIMM to a VM whose own arguments turn ACPI off](nvdimm-is-attached-without-acpi.md) | fixed |
 | [The NUMA cell of 0.4.0 stays if the VM was resized](old-cell-outlives-a-resize.md) | fixed |
 | [A VM's own `-cpu` takes away `invtsc` and the fixed frequency, and `attach` exits 0](own-cpu-argument-undoes-attach.md) | fixed |
 | [A VM's own `-cpu` overrode its launch, and the host still vouched](own-cpu-undoes-a-launch.md) | fixed |
@@ -745,6 +745,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [`cotime vms` names no risk when another device is given the slot of cotime's](taken-slot-is-no-hazard.md) | fixed |
 | [Two VMs with like names and UUIDs got one region](two-vms-get-one-region.md) | fixed |
 | [A typo in a drop-in stops the sleep hook, so readings after a suspend are SYNCED and wrong](typo-stops-sleep-hook.md) | fixed |
+| [An attached VM does not start on a host that confines no VM by default](unconfined-vm-is-not-let-in.md) | fixed |
 | [Stopping QEMU's unit left its VM on the host as a broken guest](units-stop-kills-the-watcher.md) | fixed |
 | [A running VM whose ivshmem devices are unplugged loses its region to another VM's start](unplugged-vm-passes-for-abandoned.md) | fixed |
 | [A VM whose devices are unplugged passes for one with no region](unplugged-vm-passes-for-one-with-no-region.md) | fixed |
