@@ -111,6 +111,7 @@ A decision that no longer describes the product opens with a notice that links t
 - [One clock for a run](one-clock-for-a-run.md)
 - [Loops that follow another clock](steered-loops.md)
 - [Finding the deadline behind a relative sleep](relative-sleeps.md)
+- [Which sleep is the tick, and a test of drawn programs](which-sleep-is-the-tick.md)
 - [A replaced call keeps its contract](replaced-calls.md)
 
 ### UTC, and other clocks

@@ -386,6 +386,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [`cotime run` misjudges a loop whose other sleeps it has not seen](run-misjudges-sleeps-that-it-never-saw.md) | **open** |
 | [Under `cotime run`, a busy loop is late for a few ticks as it locks](run-busy-loop-is-late-as-it-locks.md) | **open** |
 | [Under `cotime run`, a recovering loop may fire once between the old phase and the new](run-fires-off-phase-as-it-recovers.md) | **open** |
 | [`cotime run` does not recognize every loop that follows another clock](run-misses-some-steered-loops.md) | **open** |
@@ -394,15 +395,21 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Under `cotime run`, a deadline that bypasses the C library is not translated](run-direct-deadlines-are-not-moved.md) | **proved limit** |
 | [Under `cotime run`, a second loop finds itself late](run-second-loop-finds-itself-late.md) | **proved limit** |
 | [`cotime run` takes the jitter of a steady loop for steering](run-takes-jitter-for-steering.md) | **open** |
+| [Under `cotime run`, a busy second loop fired every other time off its tick](run-busy-loop-fires-two-at-once.md) | fixed |
 | [A thread that ended within a replaced call aborted the program](run-cancelled-thread-aborts.md) | fixed |
+| [With `--relative-sleeps`, chance decided which of two sleeps was the tick](run-chance-picks-the-tick.md) | fixed |
 | [A child that started while the agent was down was never signalled](run-child-without-a-clock.md) | fixed |
 | [After an upgrade, the new children of a running `cotime run` were off the schedule](run-children-after-an-upgrade.md) | fixed |
+| [Under `cotime run`, a timer for chores made a servo fire a burst](run-chore-timer-rushes-the-servo.md) | fixed |
 | [A child's clock went back between its libraries' constructors and `main`](run-clock-goes-back-as-a-child-starts.md) | fixed |
 | [The program's clock went back in a new thread, and across `exec`](run-clock-goes-back-in-a-new-thread.md) | fixed |
 | [Under `cotime run`, a bad pointer was a crash and not `EFAULT`](run-crashes-on-a-bad-pointer.md) | fixed |
+| [With `--relative-sleeps`, a fixed sleep of whole periods could end early](run-cuts-a-fixed-sleep-short.md) | fixed |
+| [With `--relative-sleeps`, a second loop's pulse changed its width](run-delay-changes-a-relative-pulse.md) | fixed |
 | [The preloaded library displaced a program's own C++ runtime](run-displaces-the-cxx-runtime.md) | fixed |
 | [`cotime run` did not say that its signal had ended the program](run-does-not-report-its-signal.md) | fixed |
 | [Under `cotime run`, a second loop that overran as it started could stay at half its rate](run-early-overruns-halve-a-loop.md) | fixed |
+| [A poller that had ended kept a later controller off the schedule](run-ended-poller-stops-the-steps.md) | fixed |
 | [Under `cotime run`, `epoll_wait` could time out 1 ms late beside a timerfd](run-epoll-times-out-late.md) | fixed |
 | [Two threads with one deadline fired a period apart](run-equal-deadlines-fire-apart.md) | fixed |
 | [Under `cotime run`, a loop whose period kept falling gained time](run-falling-period-gains-time.md) | fixed |
@@ -416,6 +423,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [`cotime run` knocked an EtherCAT master out of step](run-knocks-a-steered-loop-out-of-step.md) | fixed |
 | [`cotime run` kept an ignored stop, and a jump left a thread uncancellable](run-leaves-a-stop-or-a-state-behind.md) | fixed |
 | [A loop with two sleeps in each period had no fixed phase](run-loop-with-two-sleeps.md) | fixed |
+| [Under `cotime run`, a stall moved the tick to a loop's other sleep](run-new-start-moves-the-tick.md) | fixed |
 | [Under `cotime run`, a slow timerfd could be ready with nothing to read](run-polled-timer-is-ready-too-soon.md) | fixed |
 | [Timers that a pool of threads served fired off their ticks](run-pooled-timers-lose-ticks.md) | fixed |
 | [Under `cotime run`, a timerfd loop's pulse lasted a whole period](run-pulse-loses-its-width.md) | fixed |
@@ -423,6 +431,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Some timed waits were not translated, and one was that should not be](run-raw-waits-keep-the-wrong-clock.md) | fixed |
 | [A read that may not block waited for an expiry an hour away](run-read-waits-for-a-new-setting.md) | fixed |
 | [The report left out most of the ticks that a loop had skipped](run-report-hides-skipped-ticks.md) | fixed |
+| [The report of `cotime run` called a loop on time that had stopped sleeping](run-report-misses-a-silent-loop.md) | fixed |
 | [A timer that was set again and again made the program's clock fast](run-restarts-speed-up-the-clock.md) | fixed |
 | [Under `cotime run`, a fast loop that paused took the step that it had been refused](run-resumed-train-steps-the-clock.md) | fixed |
 | [A second loop stood for a period after a marker](run-second-loop-skips-a-tick.md) | fixed |
@@ -431,6 +440,9 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Each read of a slow timer stopped a fast loop](run-slow-timer-blocks-a-loop.md) | fixed |
 | [Under `cotime run`, a slow timer stopped the fast one as it locked](run-slow-timer-stops-the-fast-one.md) | fixed |
 | [Under `cotime run`, a second loop that began again when late lost cycles](run-slows-a-loop-that-restarts-when-late.md) | fixed |
+| [`cotime run` stepped the clock of a steered loop when the phase moved a little](run-small-leap-steps-a-steered-loop.md) | fixed |
+| [`cotime run` took one small overrun for steering](run-small-overrun-passes-for-steering.md) | fixed |
+| [Under `cotime run`, a fast loop's spin halved the rate of a slower one](run-spin-starves-a-slower-loop.md) | fixed |
 | [Under `cotime run`, a loop stood for a second while the library opened the clock](run-stalls-a-loop-to-open-the-clock.md) | fixed |
 | [SIGTSTP stopped `cotime run`, and its program fired on](run-stop-signal-is-not-passed-on.md) | fixed |
 | [A timer that had been stopped still fired](run-stopped-timer-fires.md) | fixed |

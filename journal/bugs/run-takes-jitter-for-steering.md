@@ -25,6 +25,8 @@ A later verdict could put the loop back on the schedule once its errors had stay
 The Python thread's deadlines waver by exactly the time between its two readings of the clock. After four such periods it is left alone, and the steps go on.
 The timer is set to the very value that the library has just given out, which now counts as beginning again.
 
+A Python poller that calls `time.sleep(period - elapsed)` or `time.sleep(due - time.time())` still passes for steered. That now [ends with its process](run-ended-poller-stops-the-steps.md).
+
 **What to do.** Keep deadlines in whole nanoseconds or microseconds.
 
 **Test.** `SteadyLoop.MayComputeItsDeadlinesInFloatingPoint` is expected to fail. `SteadyLoop.FindsItselfPunctualBesideAThreadThatSleepsForWhatIsLeftOfEachPeriod` and `SteadyLoop.MaySetItsTimerToWhatItHasJustBeenToldOfIt` guard the fixes.

@@ -6,7 +6,7 @@ target_compile_options(cotime_run PRIVATE -mcx16)
 # What decides when each loop fires. It reaches the kernel's clocks and timers only through replaced.h, and the
 # reference only through session.h and trust.h. So the unit tests run it on scripted time.
 add_library(cotime_run_loops STATIC aim.cpp deadline_detector.cpp loop.cpp period_detector.cpp program_clock.cpp
-                                    sleeper.cpp steering_detector.cpp timer.cpp timer_arming.cpp
+                                    sleeper.cpp steering_detector.cpp tick_chooser.cpp timer.cpp timer_arming.cpp
                                     timer_identity.cpp timer_read.cpp timer_table.cpp)
 target_link_libraries(cotime_run_loops PUBLIC cotime_run)
 

@@ -26,7 +26,8 @@ Aim::End Aim::approach(bool may_spin, std::int64_t short_of) const {
 
 void Aim::arrive(End end, Tally* tally) const {
   constexpr std::array kCounts{&Tally::on_time, &Tally::late, &Tally::untrusted, &Tally::off_schedule};
-  reach(time);
+  // A fixed sleep that counted from a reading of exactly `time` would pass for one until a later tick.
+  reach(time + 1);
   if (tally != nullptr) ++(tally->*kCounts.at(static_cast<std::size_t>(end)));
 }
 

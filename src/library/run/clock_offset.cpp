@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstdlib>
+#include <span>
 #include <tuple>
 
 #include "common/base/time.h"
@@ -11,6 +13,8 @@ namespace {
 
 // A slower loop, such as a timer for chores, is moved by less than the schedule's period, not its own.
 constexpr std::int64_t kLongestUnaskedStep = 100'000'000;
+// From one of the command's polls to the next, with room to spare.
+constexpr std::int64_t kMostDrift = 10'000;
 
 // Returns what was there. std::atomic would take a lock for this size, which other processes do not see.
 Leader swap_if(Leader& shared, Leader seen, Leader wanted) {
@@ -61,7 +65,7 @@ void ClockOffset::resign(std::int64_t due) const {
 bool ClockOffset::afford(std::int64_t period, std::int64_t step, std::int64_t now, bool beside) const {
   constexpr std::int64_t kRefillPerNs = 2000;
   if (step == 0) return true;
-  if (ledger_.steered_period != 0) return false;
+  if (ledger_.steered_until != 0) return false;
   now -= ahead_;
   const std::uint64_t size = size_of(grid(period));
   const bool is_first = (ledger_.stepped_for.fetch_or(size) & size) == 0;
@@ -72,6 +76,20 @@ bool ClockOffset::afford(std::int64_t period, std::int64_t step, std::int64_t no
   }
   ledger_.least_slack -= step;
   return true;
+}
+
+void ClockOffset::note_starting_thread(std::int64_t length, std::int64_t now) const {
+  if (length <= 0 || length >= kLongestUnaskedStep) return;
+  raise_to(ledger_.starting_until[std::countr_zero(size_of(length))],
+           now - ahead_ + 2 * length + kHarmlessStep);
+}
+
+// A step of up to the schedule's period is what the user has asked for.
+bool ClockOffset::would_rush_a_thread(std::int64_t step, std::int64_t now) const {
+  if (step <= std::max(ledger_.schedule.period, kHarmlessStep)) return false;
+  const auto shorter =
+      std::span(ledger_.starting_until).first(std::countr_zero(size_of(std::min(step, kLongestUnaskedStep))));
+  return std::ranges::any_of(shorter, [&](const auto& until) { return now - ahead_ <= until; });
 }
 
 void ClockOffset::note_follower(std::int64_t slack, std::int64_t now, std::int64_t until) const {
@@ -91,14 +109,16 @@ std::optional<std::int64_t> ClockOffset::followers_slack(std::int64_t now) const
 //
 // In holdover the schedule's clock is still a better guide than the kernel's. But it sheds its error in a
 // rush, which must not upset the loops' periods.
-std::optional<std::int64_t> ClockOffset::follow(const Fix& fix, Leader leader, bool may_step) const {
+std::optional<std::int64_t> ClockOffset::follow(const Fix& fix, Leader leader, bool may_step,
+                                                bool was_disrupted) const {
   if (leader.period == 0) return std::nullopt;
   const std::int64_t ticks = grid(leader.period);
   const std::int64_t grace = std::min(ticks / 8, kLongestUnaskedStep);
   if (!fix.trusted && fix.now.error_ns > grace) return std::nullopt;
   const std::int64_t rough = rough_shift(fix);
   const std::int64_t correction = modulo(leader.shift - rough + grace, ticks) - grace;
-  if (correction > grace && ledger_.steered_period != 0) {
+  const bool has_moved = correction > grace || (was_disrupted && std::abs(correction) > kMostDrift);
+  if (has_moved && ledger_.steered_until != 0) {
     // The clock stays where it is, and the loops reach their ticks by their delays.
     if (fix.trusted) static_cast<void>(replace_leader(fix, leader, {leader.period, rough}));
     return std::nullopt;

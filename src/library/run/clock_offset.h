@@ -45,9 +45,18 @@ class ClockOffset {
   void resign(std::int64_t due) const;
 
   // Loops that begin again and again must not make the clock fast, nor ever later for others that run
-  // `beside` them. If the step is within their budget, this books it. None is once the run has a steered
+  // `beside` them. If the step is within their budget, this books it. None is while the run has a steered
   // loop.
   [[nodiscard]] bool afford(std::int64_t period, std::int64_t step, std::int64_t now, bool beside) const;
+
+  // The leader cannot bear a delay, so no other loop may step the clock to make room for itself.
+  void pin_until(std::int64_t time) const { ledger_.pinned_until = time - ahead_; }
+  [[nodiscard]] bool is_pinned(std::int64_t now) const { return now - ahead_ <= ledger_.pinned_until; }
+
+  // A thread that may be a loop, but is not yet known for one, has begun a sleep of that length.
+  void note_starting_thread(std::int64_t length, std::int64_t now) const;
+  // Whether that step would make such a thread fire a burst.
+  [[nodiscard]] bool would_rush_a_thread(std::int64_t step, std::int64_t now) const;
 
   void note_follower(std::int64_t slack, std::int64_t now, std::int64_t until) const;
   // Empty if no follower runs.
@@ -59,8 +68,10 @@ class ClockOffset {
   }
 
   // Corrects the offset for drift, and with `may_step` for a disruption too. Returns the exact shift, or
-  // nothing if the clock is not in step. It then runs at the kernel's rate.
-  [[nodiscard]] std::optional<std::int64_t> follow(const Fix& fix, Leader leader, bool may_step) const;
+  // nothing if the clock is not in step. It then runs at the kernel's rate. `was_disrupted` is false if the
+  // caller's last fix was of the same trusted stretch.
+  [[nodiscard]] std::optional<std::int64_t> follow(const Fix& fix, Leader leader, bool may_step,
+                                                   bool was_disrupted) const;
 
   // Replaces the leader, and steps the clock forward to its shift. False if it is no longer `seen`.
   [[nodiscard]] bool replace_leader(const Fix& fix, Leader seen, Leader wanted) const;

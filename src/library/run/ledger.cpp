@@ -5,10 +5,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 
 #include "clock/page/proc_text.h"
+#include "common/base/time.h"
 
 namespace cotime::run {
 namespace {
@@ -20,6 +22,19 @@ bool may_be_ledger(const struct stat& facts) {
 }
 
 }  // namespace
+
+// The program can write anything here, so these two work in 128 bits.
+std::uint64_t Tally::overdue() const {
+  const Int128 counted = counted_until;
+  const Int128 each = period;
+  if (counted == 0 || each <= 0) return 0;
+  return static_cast<std::uint64_t>(std::max<Int128>((seen_running - counted) / each - 1, 0));
+}
+
+bool Tally::has_left() const {
+  constexpr std::int64_t kLongestStall = 100'000'000;  // A loop that is held up for less is only late.
+  return is_left_alone || Int128{seen_running} - kept_until > kLongestStall + 2 * Int128{period};
+}
 
 LedgerAddress LedgerAddress::of(const char* words) {
   char* rest = nullptr;

@@ -30,14 +30,34 @@ struct Schedule {
 };
 
 struct Tally {
-  std::atomic<std::int64_t> period;  // Its release store publishes the next three.
+  std::atomic<std::int64_t> period;  // Its release store publishes the next four.
   int process;
   int thread;
+  int timer;  // Its descriptor, or -1 for a loop that sleeps.
   std::array<char, 16> name;
   std::atomic<std::uint64_t> on_time;
   std::atomic<std::uint64_t> late;  // Or never waited for.
   std::atomic<std::uint64_t> untrusted;
   std::atomic<std::uint64_t> off_schedule;  // Absolute sleeps and expiries that were for no tick.
+
+  // Times on the program's clock, as the command would see it.
+  std::atomic<std::int64_t> counted_until;  // The last tick in those counts. 0 while the loop is stopped.
+  std::atomic<std::int64_t> kept_until;     // The last that was trusted and on the schedule.
+  std::atomic<bool> is_left_alone;
+
+  // The command writes these, since a loop that hangs or overruns makes no call.
+  std::atomic<std::int64_t> seen_running;
+  std::atomic<bool> has_ended;
+
+  // The ticks that have come and gone since the last one in the counts. They are late too.
+  [[nodiscard]] std::uint64_t overdue() const;
+  // Whether it was off the schedule when it was last seen running.
+  [[nodiscard]] bool has_left() const;
+};
+
+struct Starved {
+  std::atomic<std::int64_t> period;
+  std::atomic<std::int64_t> until;
 };
 
 // What the program's clock is kept in step with: a loop of this period, or none if that is 0. The clock is
@@ -89,13 +109,24 @@ struct Ledger {
   std::atomic<std::int64_t> least_slack;
   std::atomic<std::int64_t> slack_until;
   std::atomic<std::uint64_t> made_room_for;  // As `stepped_for`, of their periods.
+  std::atomic<std::int64_t> pinned_until;
+  // Until when some thread that is on no schedule yet counts as running, by the highest bit of its sleeps'
+  // length.
+  std::array<std::atomic<std::int64_t>, 32> starting_until;
   std::atomic<double> drift;  // The share by which the kernel's clock is faster than the schedule's.
   std::atomic<bool> trusted;  // At the command's last poll.
-  // Of some loop that follows another clock, or 0. From then on, nothing steps the program's clock.
+  // Of some loop that follows another clock, or 0.
   std::atomic<std::int64_t> steered_period;
+  // Nothing steps the program's clock unless this is 0. Such loops keep raising it, and the command clears it
+  // once it has passed and the process of the last one has ended.
+  std::atomic<std::int64_t> steered_until;
+  std::atomic<int> steered_process;
   // Whether --relative-sleeps was given. If it was not, the period of some loop that needs it, or 0.
   std::atomic<bool> takes_relative_sleeps;
   std::atomic<std::int64_t> relative_period;
+
+  // For each CPU, a loop that has lately overrun there. Faster ones leave it the time of their spins.
+  alignas(64) std::array<Starved, 64> starved;
 
   // For each moved clock, the latest that any process has read.
   alignas(64) std::array<std::atomic<std::int64_t>, 3> latest;

@@ -17,11 +17,20 @@ namespace {
 // none.
 constexpr std::int64_t kStartUp = 1'000'000'000;
 constexpr std::int64_t kAnySlack = INT64_MAX;
+// A period in trouble counts so much against one that is not. A single stall is no sign of anything.
+constexpr int kWeight = 8;
+constexpr int kTooMuch = 3 * kWeight;
+
+Starved& starved_here() {
+  auto& all = ledger()->starved;
+  return all[current_cpu() % all.size()];
+}
 
 }  // namespace
 
 void Loop::start(std::int64_t period, std::int64_t origin) {
   resign();
+  if (period != period_) stop(0);
   Loop next = period == period_ ? *this : Loop{};
   next.period_ = period;
   next.origin_ = origin;
@@ -31,9 +40,18 @@ void Loop::start(std::int64_t period, std::int64_t origin) {
 
 void Loop::stop(std::int64_t lost) {
   resign();
-  if (number_ != 0 && forks_ == forks()) tally().late += lost;
   fired_ = 0;
+  if (!has_tally()) return;
+  tally().counted_until = 0;
+  tally().late += lost;
 }
+
+void Loop::leave_alone() {
+  if (has_tally()) tally().is_left_alone = true;
+  stop(0);
+}
+
+bool Loop::has_tally() const { return number_ != 0 && forks_ == forks(); }
 
 void Loop::resign() const {
   if (forks_ == forks() && company_ == 0) clock_offset().resign(due_);
@@ -44,13 +62,14 @@ Tally& Loop::tally() const {
   return tallies[std::clamp<std::size_t>(number_, 1, tallies.size()) - 1];
 }
 
-void Loop::enrol() {
-  if (number_ == 0 || forks_ != forks()) {
+void Loop::enrol(int timer) {
+  if (!has_tally()) {
     forks_ = forks();
     number_ = ++ledger()->loops;
     if (Tally& own = tally(); number_ <= ledger()->tallies.size()) {
       own.process = ::getpid();
       own.thread = ::gettid();
+      own.timer = timer;
       ::prctl(PR_GET_NAME, own.name.data());
       own.period.store(period_, std::memory_order_release);
     }
@@ -59,7 +78,7 @@ void Loop::enrol() {
 }
 
 // By how much it may step the clock as it becomes the leader. Empty if it is not to replace the leader.
-std::optional<std::int64_t> Loop::step_to_lead(Leader leader, const Fix& fix, std::int64_t shift) const {
+std::optional<std::int64_t> Loop::step_to_lead(Leader leader, const Fix& fix, std::int64_t shift) {
   const ClockOffset offset = clock_offset();
   const std::int64_t now = fix.now.time_ns + shift;
   const std::int64_t overdue = now - offset.leader_due();
@@ -76,19 +95,22 @@ std::optional<std::int64_t> Loop::step_to_lead(Leader leader, const Fix& fix, st
   } else if (wants_room_) {
     // A little in each period, so that a faster loop fires no burst.
     step = std::min(step % period_, std::max(offset.grid(leader.period), kHarmlessStep));
+  } else if (step_is_put_off_) {
+    steps = leader.period == period_ && step < slack.value_or(INT64_MAX);
   } else {
     // A slower one took it for ended, or had to have room.
     steps = outranks && has_stepped_ && leader.period > period_ && step < slack.value_or(INT64_MAX);
   }
-  if (steps && offset.afford(period_, step, now, beside)) return step;
+  step_is_put_off_ = steps && (!locked_ || step_is_put_off_) && offset.would_rush_a_thread(step, now);
+  if (steps && !step_is_put_off_ && offset.afford(period_, step, now, beside)) return step;
   const bool inherits = leader.period != period_ && overdue > offset.grid(period_);
   return outranks || inherits ? std::optional(0) : std::nullopt;
 }
 
 // Only a trusted clock locks a loop, or steps the program's.
-void Loop::follow(const Fix& fix) {
+void Loop::follow(const Fix& fix, bool may_step) {
   const ClockOffset offset = clock_offset();
-  leads_ = settle_leader(offset, fix).period == period_;
+  leads_ = settle_leader(offset, fix, may_step && fix.trusted).period == period_;
   if (shift_) {
     lock_to_ticks(offset, *shift_);
   } else if (!locked_) {
@@ -98,12 +120,13 @@ void Loop::follow(const Fix& fix) {
 
 // Corrects the clock offset, and makes this loop the leader if it should be. Sets `shift_`, and returns the
 // leader. No loop waits for another, so it tries again whenever the leader has changed meanwhile.
-Leader Loop::settle_leader(const ClockOffset& offset, const Fix& fix) {
+Leader Loop::settle_leader(const ClockOffset& offset, const Fix& fix, bool may_step) {
+  const bool was_disrupted = std::exchange(stretch_, fix.stretch()) != fix.stretch() || !fix.trusted;
   for (;;) {
     const Leader leader = offset.leader();
-    shift_ = fix.trusted || locked_ ? offset.follow(fix, leader, fix.trusted) : std::nullopt;
+    shift_ = fix.trusted || locked_ ? offset.follow(fix, leader, may_step, was_disrupted) : std::nullopt;
     if (offset.leader() != leader) continue;  // The new one's step would pass for nearly a period of drift.
-    if (!fix.trusted) return leader;
+    if (!may_step) return leader;
 
     const std::int64_t shift = shift_.value_or(offset.rough_shift(fix));
     const std::optional<std::int64_t> step = step_to_lead(leader, fix, shift);
@@ -158,33 +181,73 @@ void Loop::stay_leader(std::int64_t time) {
   if (!leads_) return;
   const auto own_mark = static_cast<std::int64_t>(number_ % ledger()->tallies.size());
   const std::int64_t due = std::max(time, now) + period_ + own_mark;
+  if (!bears_delay_ && delay_ == 0) clock_offset().pin_until(due);
   if (due != due_) company_ = std::max(company_ - 1, 0);
   if (clock_offset().set_leader_due(due) != std::exchange(due_, due)) company_ = kTicksRemembered;
 }
 
-bool Loop::pass_to(std::int64_t time) {
+bool Loop::pass_to(std::int64_t time, const Aim& aim) {
   if (time == fired_) return false;
   const std::int64_t periods = fired_ != 0 ? (time - fired_ + period_ / 2) / period_ : 0;
-  if (periods > 1) tally().late += periods - 1;
+  Tally& own = tally();
+  const std::int64_t for_command = time - ahead_of_command().monotonic;
+  own.counted_until.store(for_command, std::memory_order_relaxed);
+  if (aim.on_tick && aim.fix.trusted) own.kept_until.store(for_command, std::memory_order_relaxed);
+  if (periods > 1) own.late += periods - 1;
+  note_overrun(periods > 1 || aim.left < -period_, for_command);
   fired_ = time;
   return true;
+}
+
+// A faster loop's spins may be why it has overrun from the start.
+void Loop::doubt_period() {
+  trials_left_ = 3;
+  ban_spins(program_now(CLOCK_MONOTONIC) - ahead_of_command().monotonic);
+}
+
+void Loop::note_overrun(bool has_overrun, std::int64_t time) {
+  overruns_ = std::max(overruns_ + (has_overrun ? kWeight : -1), 0);
+  if (overruns_ < kTooMuch) return;
+  overruns_ = 0;
+  ban_spins(time);
+}
+
+// Only a try shows whether the spins are the cause, and costs a few periods. So the tries grow rarer.
+void Loop::ban_spins(std::int64_t time) {
+  constexpr std::int64_t kShortestBan = 1'000'000'000;
+  constexpr std::int64_t kLongestBan = 512 * kShortestBan;
+  Starved& starved = starved_here();
+  const std::int64_t since_ban = time - starved.until;
+  if (since_ban < 0 && starved.period >= period_) return;
+  spin_ban_ = since_ban < kShortestBan ? std::clamp(8 * spin_ban_, kShortestBan, kLongestBan) : kShortestBan;
+  starved.period = period_;
+  starved.until = time + spin_ban_;
+}
+
+bool Loop::may_spin(std::int64_t time) const {
+  const Starved& starved = starved_here();
+  return starved.period <= period_ || time - ahead_of_command().monotonic > starved.until;
 }
 
 // A loop is *crowded* if its work fits in a period, but its work and its delay together do not. A stall does
 // the same now and then, so it takes three in a short time.
 void Loop::note_return(std::int64_t now, std::int64_t deadline, bool regular) {
-  constexpr int kWeight = 8;
-  constexpr int kTooMuch = 3 * kWeight;
   const std::int64_t work = now - fired_;
-  const bool crowded = work < period_ && work + delay_ > period_ && (let_go_ || !regular);
+  // A program that makes no call for a deadline which has passed has done the work of several periods.
+  const std::int64_t passes = continues_at(deadline) && work >= period_
+                                  ? std::max<std::int64_t>((deadline + delay() - fired_) / period_, 1)
+                                  : 1;
+  const bool lacks_room = work / passes + delay_ > period_ || (passes > 1 && delay() != 0);
+  const bool crowded = work / passes < period_ && lacks_room && (let_go_ || !regular);
   crowding_ = std::clamp(crowding_ + (crowded ? kWeight : -1), 0, kTooMuch);
   follow_trial(work, deadline);
-  if (!regular && took_delay_for_overrun(now, deadline)) crowding_ = kTooMuch;
+  if ((!bears_delay_ && delay_ != 0) || (!regular && took_delay_for_overrun(now, deadline)))
+    crowding_ = kTooMuch;
 
   if (crowding_ == 0) let_go_ = false;
   if (crowding_ < kTooMuch) return;
   let_go_ = true;
-  wants_room_ = !has_made_room_ &&
+  wants_room_ = !has_made_room_ && !clock_offset().is_pinned(now) &&
                 (period_ == ledger()->schedule.period || (ledger()->made_room_for & size_of(period_)) == 0);
 }
 
@@ -209,7 +272,7 @@ bool Loop::took_delay_for_overrun(std::int64_t now, std::int64_t deadline) const
 }
 
 void Loop::count_off_schedule() const {
-  if (number_ != 0 && forks_ == forks()) ++tally().off_schedule;
+  if (has_tally()) ++tally().off_schedule;
 }
 
 }  // namespace cotime::run

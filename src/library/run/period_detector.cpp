@@ -37,6 +37,17 @@ std::optional<PeriodDetector::Pattern> PeriodDetector::change(const Schedule& sc
   const std::int64_t deadline = deadlines_[0];
   const bool within_series = follow_scheduled_series(schedule);
 
+  const std::optional<Pattern> candidate = shortest_pattern();
+  const bool candidate_fits = candidate && schedule.fits(candidate->period);
+  if (candidate_fits && !has_equal_steps()) note_uneven(*candidate);
+
+  // A loop with several sleeps that skipped a period as it started was taken for a slower one.
+  const bool has_just_started = known_ < deadlines_.size();
+  const bool has_shorter_pattern = uneven_repeats_ > (has_just_started ? 0 : kConvincingRepeats) &&
+                                   uneven_.period >= schedule.period && uneven_.period < present.period &&
+                                   present.period % uneven_.period == 0;
+  if (has_shorter_pattern) return Pattern{uneven_.period, present.origin};
+
   // A thread that sleeps from tick to tick has kept its loop, unless it leaves ticks out for good.
   const bool is_tick = present.has_tick_at(deadline);
   if (is_tick && step(0) % present.period == 0) return slower_pattern(schedule, present, now);
@@ -45,17 +56,13 @@ std::optional<PeriodDetector::Pattern> PeriodDetector::change(const Schedule& sc
   if (present.has_in_period(deadline) && !has_sped_up(present)) return std::nullopt;
 
   // Two equal steps make a loop.
-  const std::optional<Pattern> candidate = shortest_pattern();
-  const bool candidate_fits = candidate && schedule.fits(candidate->period);
   if (candidate_fits && has_equal_steps()) return with_old_tick(*candidate, present);
 
   // Several sleeps make a loop too, if they repeat after the schedule's period.
   if (within_series && !is_tick && repeats_after(schedule.period)) return scheduled_series(schedule);
 
   // So do unequal steps that repeat, but those need more evidence.
-  if (!candidate_fits) return std::nullopt;
-  note_uneven(*candidate);
-  if (!is_uneven_confirmed(schedule, present)) return std::nullopt;
+  if (!candidate_fits || !is_uneven_confirmed(schedule, present)) return std::nullopt;
   return Pattern{candidate->period, is_tick ? deadline : uneven_.origin};
 }
 

@@ -1,5 +1,7 @@
 #include "library/run/session.h"
 
+#include <sched.h>
+
 #include <cstdio>
 #include <cstdlib>
 
@@ -130,6 +132,8 @@ void tell_of_sleep(std::int64_t period, std::int64_t left, std::int64_t spare,
   clock::tell_agent(opened->reader,
                     {Nanos{period}, ledger()->schedule.phase, Nanos{left}, Nanos{spare}, woken_before});
 }
+
+unsigned current_cpu() { return static_cast<unsigned>(::sched_getcpu()); }
 
 unsigned forks() { return session.forks; }
 

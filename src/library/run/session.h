@@ -30,6 +30,8 @@ namespace cotime::run {
 void tell_of_sleep(std::int64_t period, std::int64_t left, std::int64_t spare,
                    std::optional<std::int64_t> advance);
 
+[[nodiscard]] unsigned current_cpu();
+
 // Rises in a forked child.
 [[nodiscard]] unsigned forks();
 // And in its parent.

@@ -11,6 +11,7 @@
 #include "library/run/replaced.h"
 #include "library/run/session.h"
 #include "library/run/steering_detector.h"
+#include "library/run/tick_chooser.h"
 #include "library/run/trust.h"
 
 namespace cotime::run {
@@ -27,14 +28,23 @@ std::int64_t left_after_stage(const Aim& aim) {
   return aim.left > 2 * kLastStage ? std::max(kLastStage, aim.left / 4) : 0;
 }
 
+// The command may not know the loop's process, as in a container. So each sleep shows that it still runs.
+std::int64_t steered_until(std::int64_t deadline) {
+  constexpr std::int64_t kLongestWork = 100'000'000;
+  return deadline + kLongestWork - ahead_of_command().monotonic;
+}
+
 class Sleeper {
  public:
   // Returns 0 or an errno.
   int sleep_to(std::int64_t deadline) {
     const std::int64_t now = program_now(CLOCK_MONOTONIC);
+    ticks_.add(deadline, 0);
+    note_start(deadline - now, now);
     const bool is_new = periods_.add(deadline);
     if (is_new && !is_left_alone_) learn(deadline, now);
     if (is_left_alone_) {
+      if (is_steered_) raise_to(ledger()->steered_until, steered_until(deadline));
       if (is_new) loop_.count_off_schedule();
       return sleep_plainly(deadline);
     }
@@ -43,7 +53,7 @@ class Sleeper {
     // The other sleeps of each period are as exact, but only one is the tick.
     const bool is_tick = loop_.continues_at(deadline);
     if (is_tick) last_tick_ = deadline;
-    if (is_tick || counts_from_tick(deadline)) return wait(deadline, is_tick);
+    if (is_tick || (counts_from_tick(deadline) && loop_.is_locked())) return wait(deadline, is_tick);
     if (is_new) loop_.count_off_schedule();
     return sleep_plainly(deadline);
   }
@@ -52,9 +62,16 @@ class Sleeper {
   // fixed length, which must not end early.
   std::optional<int> sleep_if_tick(std::int64_t deadline) {
     if (periods_.add(deadline) && !is_left_alone_) learn(deadline, program_now(CLOCK_MONOTONIC));
+    if (is_steered_) raise_to(ledger()->steered_until, steered_until(deadline));
     if (is_left_alone_ || is_in_timers_period(deadline) || !loop_.continues_at(deadline)) return std::nullopt;
     last_tick_ = deadline;
     return wait(deadline, true);
+  }
+
+  // Call it for each such deadline, from the thread's first on.
+  void note_inferred(std::int64_t reading, std::int64_t length) {
+    if (ledger()->takes_relative_sleeps) ticks_.add(reading + length, length);
+    note_start(length, reading);
   }
 
   void note(const Tick& expiry, bool waited) {
@@ -64,6 +81,13 @@ class Sleeper {
   }
 
  private:
+  void note_start(std::int64_t length, std::int64_t now) {
+    constexpr int kSleepsToShowALoop = 32;
+    if (first_sleeps_ == kSleepsToShowALoop || loop_.is_locked()) return;
+    ++first_sleeps_;
+    clock_offset().note_starting_thread(length, now);
+  }
+
   static int sleep_plainly(std::int64_t deadline) {
     const timespec due = to_timespec(Nanos{deadline});
     return sleep_until(CLOCK_MONOTONIC, &due);
@@ -88,35 +112,49 @@ class Sleeper {
     return has_several_ || !from_reading_;
   }
 
+  // Some programs make no call for a deadline that has passed, so a delay can cost them a sleep. A stall of
+  // a period would do that anyway, and a loop of half the schedule's period is only taken for one with a
+  // pulse.
+  void note_omission(std::int64_t deadline, std::int64_t now) {
+    sleeps_when_late_ = sleeps_when_late_ || (from_reading_ && deadline < last_reading());
+    const std::int64_t since_last = now - (deadline - periods_.step(0));
+    has_omitted_ |= from_reading_ && loop_.period() >= ledger()->schedule.period &&
+                    since_last < loop_.period() + loop_.delay() && ticks_.has_left_out_a_sleep(now);
+  }
+
   void learn(std::int64_t deadline, std::int64_t now) {
     const Schedule& schedule = ledger()->schedule;
     const std::int64_t spare = std::exchange(spare_, deadline - now);  // At the sleep before.
     from_reading_ = std::exchange(readings_, clock_readings()) != clock_readings();
+    note_omission(deadline, now);
     loop_.note_return(now, deadline, periods_.repeats_after(loop_.period()));
     const PeriodDetector::Pattern present{loop_.period(), last_tick_};
-    const auto pattern = periods_.change(schedule, present, now);
-    const auto steered = steering_.judge(schedule, deadline, last_reading(), present, pattern);
-    if (steered) note_steered_loop(*ledger(), *steered);
+    const auto proposed = periods_.change(schedule, present, now);
+    const auto steered = steering_.judge(schedule, deadline, last_reading(), present, proposed);
+    if (steered) note_steered_loop(*ledger(), *steered, steered_until(deadline));
+    is_steered_ = steered.has_value();
     if (steered ||
         (present.period == 0 && remainders_.add(deadline, reading_before_last(), last_reading()))) {
-      loop_.stop(0);
+      loop_.leave_alone();
       is_left_alone_ = true;
       return;
     }
-    if (pattern) {
+    if (const auto pattern = proposed ? ticks_.choose(schedule, *proposed) : std::nullopt) {
       loop_.start(pattern->period, pattern->origin);
       const auto [least, most] = std::minmax(spare_, spare);
       if (pattern->period == periods_.step(0) && least > 0 && 2 * most <= pattern->period)
         loop_.doubt_period();
       last_tick_ = deadline - modulo(deadline - pattern->origin, pattern->period);
     }
+    // The program would leave such a sleep out, or shorten it, once a delay had used it up.
+    if (ticks_.has_inferred_pulse()) loop_.refuse_delay();
     if (const std::int64_t step = periods_.steady_step(); step != 0 && !schedule.fits(step))
       ledger()->unfit_period = step;
   }
 
   // A wait that does not spin is woken at the tick itself, so it has no wake-up advance.
   void tell_agent(const Aim& aim) const {
-    const bool spins = aim.on_tick && aim.left >= kLeastSpare;
+    const bool spins = aim.on_tick && aim.left >= kLeastSpare && loop_.may_spin(aim.time);
     tell_of_sleep(loop_.period(), aim.left, aim.left, spins ? std::nullopt : std::optional{0});
   }
 
@@ -127,33 +165,42 @@ class Sleeper {
       loop_.enrol();
       const TrustPoll trust = poll_trust();
       if (trust.interrupted) return EINTR;
-      loop_.follow(trust.fix);
+      loop_.follow(trust.fix, is_tick);
+      if (std::exchange(has_omitted_, false) && !sleeps_when_late_ && loop_.delay() != 0)
+        loop_.refuse_delay();
       const Aim aim = loop_.aim_at(deadline, trust.fix);
       loop_.stay_leader(aim.time);
       if (is_tick && spare == 0) tell_agent(aim);
       spare = std::max(spare, aim.left);
       const std::int64_t short_of = left_after_stage(aim);
-      const Aim::End end = aim.approach(spare >= kLeastSpare, short_of);
+      const Aim::End end = aim.approach(spare >= kLeastSpare && loop_.may_spin(aim.time), short_of);
       if (end == Aim::End::kSignal) return EINTR;
       if (end == Aim::End::kLost || short_of != 0) continue;
-      aim.arrive(end, is_tick && loop_.pass_to(aim.time) ? &loop_.tally() : nullptr);
+      aim.arrive(end, is_tick && loop_.pass_to(aim.time, aim) ? &loop_.tally() : nullptr);
       return 0;
     }
   }
 
   PeriodDetector periods_;
+  TickChooser ticks_;
   SteeringDetector steering_;
   RemainderDetector remainders_;
   bool is_left_alone_ = false;  // For good, once either of those two has found its kind of loop.
+  bool is_steered_ = false;
   Loop loop_;
   std::int64_t last_tick_ = 0;  // Its deadline.
   std::int64_t spare_ = 0;      // How far off its last deadline was, as it was named.
   Tick expiry_;                 // Of a timer that the thread waits for.
   std::uint64_t readings_ = 0;
   std::uint64_t readings_at_expiry_ = 0;
+  int first_sleeps_ = 0;
   bool has_several_ = false;
-  bool from_reading_ = false;  // The thread read the clock before it named its last deadline.
+  bool has_omitted_ = false;       // Since its last wait.
+  bool sleeps_when_late_ = false;  // It has named a deadline which it knew to have passed.
+  bool from_reading_ = false;      // The thread read the clock before it named its last deadline.
 };
+
+constinit thread_local Sleeper sleeper;
 
 // Finds the deadlines that a thread's relative sleeps stand for.
 class RelativeSleeps {
@@ -163,6 +210,7 @@ class RelativeSleeps {
     if (std::exchange(left_, -1) == length) return interrupted_;
     if (!has_own_reading || last_clock_read() != CLOCK_MONOTONIC) return std::nullopt;
     detector_.add(ledger()->schedule, last_reading(), length);
+    sleeper.note_inferred(last_reading(), length);
     if (detector_.period() == 0) return std::nullopt;
     if (ledger()->takes_relative_sleeps) return last_reading() + length;
     if (ledger()->schedule.fits(detector_.period())) ledger()->relative_period = detector_.period();
@@ -182,7 +230,6 @@ class RelativeSleeps {
   std::int64_t left_ = -1;
 };
 
-constinit thread_local Sleeper sleeper;
 constinit thread_local RelativeSleeps relative_sleeps;
 
 }  // namespace

@@ -1,9 +1,13 @@
 #include "library/run/steering_detector.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <span>
 #include <utility>
+
+#include "library/run/clock_offset.h"
 
 namespace cotime::run {
 
@@ -19,7 +23,9 @@ bool counts_from_reading(std::int64_t deadline, std::int64_t reading, std::int64
   return span % period == 0 || (span + reading % 1000) % period == 0;
 }
 
-void note_steered_loop(Ledger& ledger, std::int64_t period) {
+void note_steered_loop(Ledger& ledger, std::int64_t period, std::int64_t until) {
+  ledger.steered_process = ::getpid();
+  raise_to(ledger.steered_until, until);
   ledger.steered_period = period;
   // A correction that lasted a while has passed for a steady period that does not fit.
   if (is_about(ledger.schedule, ledger.unfit_period, period)) ledger.unfit_period = 0;
@@ -88,7 +94,10 @@ bool SteeringDetector::has_left_its_tick(const Schedule& schedule, Pattern prese
   if (period == 0 || sleeps_[0].deadline <= present.origin + period) return false;
   return std::ranges::any_of(std::span(sleeps_).first(2), [&](const Sleep& sleep) {
     const Sleep* const before = corrected_from(schedule, sleep, period);
-    return before != nullptr && before->deadline == present.origin && !repeats_relative_sleep(sleep);
+    const bool has_overrun_a_half =
+        period != present.period && before == &sleep + 1 && sleep.reading != before->reading;
+    return before != nullptr && !has_overrun_a_half && before->deadline == present.origin &&
+           !repeats_relative_sleep(sleep);
   });
 }
 

@@ -27,8 +27,9 @@ namespace cotime::run {
 // microseconds.
 [[nodiscard]] bool counts_from_reading(std::int64_t deadline, std::int64_t reading, std::int64_t period);
 
-// Puts such a loop in the report, and ends all steps of the run's clock.
-void note_steered_loop(Ledger& ledger, std::int64_t period);
+// Puts such a loop in the report, and ends all steps of the run's clock. A timer may go without a call for
+// long, so by default that is for good. See Ledger::steered_until.
+void note_steered_loop(Ledger& ledger, std::int64_t period, std::int64_t until = INT64_MAX);
 
 // Recognizes a thread that works out what is left of its period from one reading of the clock, and then
 // sleeps for that long from a second one, as Python's time.sleep(due - time.monotonic()) does. Its deadlines

@@ -88,6 +88,7 @@ int Timer::apply(const Schedule& schedule, Timer* timer, int file, int flags, co
   if (!has_place) return 0;
 
   timer->take_up_setting(made->first, moves ? made->period : 0, *old);
+  if (is_steered) timer->loop_.leave_alone();
   if (moves) timer->note_first_expiry(file);
   return 0;
 }

@@ -120,7 +120,7 @@ bool Timer::is_being_drained(const Read& call) {
 void Timer::choose_whether_to_spin(std::int64_t period, std::int64_t left, const Fix& fix) {
   const std::int64_t waited_last_time = std::max<std::int64_t>(usage_.left, 0);
   const auto spare = period > kLeastSpare ? time_to_spare(left) : std::nullopt;
-  spins_ = period > kLeastSpare && spare.value_or(period) >= kLeastSpare;
+  spins_ = period > kLeastSpare && spare.value_or(period) >= kLeastSpare && loop_.may_spin(next_);
   if (spare) tell_of_sleep(period, left, *spare - waited_last_time, spins_ ? wake_up_advance(fix.kernel) : 0);
 }
 
@@ -158,7 +158,7 @@ Timer::Due Timer::take(const Read& call, std::uint64_t kernel_count, std::option
   aim.left += (count - 1) * period;
   next_ += count * period;
   loop_.stay_leader(aim.time);
-  loop_.pass_to(next_ - period + loop_.delay());
+  loop_.pass_to(next_ - period + loop_.delay(), aim);
   const bool has_waited = since_fix - aim.left < kWakeUpAdvance || (!was_read_ && call.blocks());
   note_expiry({next_ - period, period, loop_.delay()}, has_waited);
 
@@ -201,7 +201,7 @@ Timer::Answer Timer::answer(const Read& call, std::uint64_t& count, std::uint64_
       arm_at(file, fix.kernel);
       return Answer::kWouldBlock;
     }
-    loop_.enrol();
+    loop_.enrol(file);
     due = take(call, count, found, fix, in_stages);
   }
   count = due.count;

@@ -100,8 +100,9 @@ int report_on_run(const RunArguments& arguments) {
     if (std::filesystem::read_symlink(file, closed) != fmt::format("/memfd:{} (deleted)", run::kLedgerName))
       continue;
     const platform::Mapping mapping(file, platform::Access::kRead, sizeof(run::Ledger));
-    fmt::print("{}", run_report(mapping.as<run::Ledger>(), arguments.json));
-    return kExitFine;
+    const auto& ledger = mapping.as<run::Ledger>();
+    fmt::print("{}", run_report(ledger, arguments.json));
+    return is_on_schedule(ledger) ? kExitFine : kExitCheckFailed;
   }
   if (failure == std::errc::permission_denied)
     throw std::system_error(failure, fmt::format("cannot look into process {}", arguments.report));

@@ -9,6 +9,15 @@
 #include "tools/cli/text.h"
 
 namespace cotime::cli {
+namespace {
+
+std::string cause_of_leaving(std::uint64_t overdue) {
+  return overdue == 0
+             ? "; it has LEFT the schedule"
+             : fmt::format("; it has LEFT the schedule, and waited for none of the last {}", overdue);
+}
+
+}  // namespace
 
 std::string run_warnings(const run::Ledger& ledger) {
   std::string text;
@@ -47,6 +56,16 @@ std::string run_warnings(const run::Ledger& ledger) {
   return text;
 }
 
+bool is_on_schedule(const run::Ledger& ledger) {
+  bool has_any = false;
+  for (const run::Tally& tally : ledger.tallies) {
+    if (tally.period == 0 || tally.has_ended) continue;
+    if (tally.has_left()) return false;
+    has_any = has_any || tally.kept_until != 0;
+  }
+  return has_any;
+}
+
 std::string run_report(const run::Ledger& ledger, bool json) {
   auto loops = nlohmann::json::array();
   std::string text;
@@ -58,7 +77,9 @@ std::string run_report(const run::Ledger& ledger, bool json) {
         printable(pooled ? "all later loops"
                          : std::string(tally.name.data(), ::strnlen(tally.name.data(), tally.name.size())));
     const std::uint64_t on_time = tally.on_time;
-    const std::uint64_t late = tally.late;
+    const std::uint64_t overdue = tally.overdue();
+    const std::uint64_t late = tally.late + overdue;
+    const bool has_left = tally.has_left();
     const std::uint64_t untrusted = tally.untrusted;
     const std::uint64_t off = tally.off_schedule;
     loops.push_back({{"name", name},
@@ -68,11 +89,15 @@ std::string run_report(const run::Ledger& ledger, bool json) {
                      {"on_time", on_time},
                      {"late", late},
                      {"untrusted", untrusted},
-                     {"off_schedule", off}});
-    text +=
-        fmt::format("cotime run: {} (thread {}), every {}: {} of {} ticks on time, {} late, {} untrusted{}\n",
-                    name, tally.thread, span_text(period), on_time, on_time + late + untrusted, late,
-                    untrusted, off == 0 ? "" : fmt::format("; {} other waits were off the schedule", off));
+                     {"off_schedule", off},
+                     {"overdue", overdue},
+                     {"left_schedule", has_left},
+                     {"ended", tally.has_ended.load()}});
+    text += fmt::format(
+        "cotime run: {} (thread {}), every {}: {} of {} ticks on time, {} late, {} untrusted{}{}\n", name,
+        tally.thread, span_text(period), on_time, on_time + late + untrusted, late, untrusted,
+        off == 0 ? "" : fmt::format("; {} other waits were off the schedule", off),
+        has_left ? cause_of_leaving(overdue) : "");
   }
   const std::uint64_t signals = ledger.signals;
   if (signals != 0) {
@@ -82,6 +107,7 @@ std::string run_report(const run::Ledger& ledger, bool json) {
   }
   if (!json) return text + run_warnings(ledger);
   const nlohmann::json report{{"loops", loops},
+                              {"on_schedule", is_on_schedule(ledger)},
                               {"unfit_period_ns", ledger.unfit_period.load()},
                               {"steered_period_ns", ledger.steered_period.load()},
                               {"relative_period_ns", ledger.relative_period.load()},

@@ -2,10 +2,13 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <gnu/lib-names.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <csignal>
+#include <filesystem>
 #include <stdexcept>
 #include <string>
 #include <thread>
@@ -28,6 +31,30 @@ std::int64_t kernels_monotonic() {
   return (std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec}).count();
 }
 
+// Whether the loop's thread, or its timer, is still there. One that we may not look at counts as there.
+bool is_there(const run::Tally& tally) {
+  const bool sleeps = tally.timer < 0;
+  std::error_code failure;
+  const auto link =
+      std::filesystem::read_symlink(sleeps ? fmt::format("/proc/{}/task/{}/exe", tally.process, tally.thread)
+                                           : fmt::format("/proc/{}/fd/{}", tally.process, tally.timer),
+                                    failure);
+  return failure ? failure == std::errc::permission_denied : sleeps || link == "anon_inode:[timerfd]";
+}
+
+// `now` is on the program's clock. Only a loop that is overdue costs a system call.
+void look_at(run::Tally& tally, std::int64_t now) {
+  const std::int64_t period = tally.period.load(std::memory_order_acquire);
+  if (period == 0) return;
+  const std::int64_t counted = tally.counted_until;
+  const bool has_just_fired = Int128{now} - std::max(counted, tally.kept_until.load()) < 2 * Int128{period};
+  const bool should_run = counted != 0 || tally.is_left_alone;
+  const bool was_found_ended = tally.has_ended && counted <= tally.seen_running && counted != 0;
+  const bool runs = has_just_fired || (should_run && !was_found_ended && is_there(tally));
+  if (runs) tally.seen_running = now;
+  tally.has_ended = !runs;
+}
+
 }  // namespace
 
 RunWatch::RunWatch(run::Ledger& ledger, int file)
@@ -43,12 +70,18 @@ void RunWatch::poll() {
   std::vector<run::Notice> notices(ledger_.notices.begin(), ledger_.notices.end());
   const run::Fix fix = clock_.fix(ledger_, kernels_monotonic);
   ledger_.trusted = fix.trusted;
-  if (newer_.trusted && fix.stretch() != newer_.stretch()) tell_of_loss();
+  const bool was_disrupted = !fix.trusted || fix.stretch() != newer_.stretch();
+  if (newer_.trusted && was_disrupted) tell_of_loss();
   notices_ = std::move(notices);
   measure_drift(fix);
   // Only a loop steps the clock, since there may be none left.
   const run::ClockOffset offset(ledger_, 0);
-  static_cast<void>(offset.follow(fix, offset.leader(), false));
+  static_cast<void>(offset.follow(fix, offset.leader(), false, was_disrupted));
+  const std::int64_t now = fix.kernel + ledger_.offset;
+  for (run::Tally& tally : ledger_.tallies) look_at(tally, now);
+  if (std::int64_t until = ledger_.steered_until;
+      until != 0 && until < now && ::kill(ledger_.steered_process, 0) != 0 && errno == ESRCH)
+    ledger_.steered_until.compare_exchange_strong(until, 0);
 }
 
 // Over the last second or two.

@@ -1,5 +1,6 @@
 // What `cotime run` does for its program between the ticks: it keeps the program's clock at the schedule's
-// rate, and sends the signal of lost trust to the processes that have not sent it themselves.
+// rate, notes which loops still run, and sends the signal of lost trust to the processes that have not sent
+// it themselves.
 #pragma once
 
 #include <vector>

@@ -1,4 +1,4 @@
-cotime_test(run cotime_run_loops)
+cotime_test(run cotime_run_loops fmt::fmt)
 target_sources(run_test PRIVATE scripted_run.cpp)
 
 foreach(program IN ITEMS bad_pointers drawn periodic other_waits sleep_cases timer_cases)

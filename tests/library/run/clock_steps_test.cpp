@@ -93,5 +93,33 @@ TEST(ClockSteps, ALoopRegainsItsPhaseAfterAMoveWithOneShortPeriod) {
   });
 }
 
+TEST(ClockSteps, ATimerForChoresThatIsReadFirstDoesNotRushAServoThatIsStarting) {
+  play({}, [] {
+    idle(time_with_phase(100ms, 80ms) - now());
+    start_thread([] {
+      Nanos deadline = now();
+      run_loop(deadline, 1ms, 300);
+    });
+    const int chores = new_timer();
+    set_timer(chores, 500us, 100ms, true);
+    for (int chore = 0; chore < 3; ++chore) expiries(chores);
+    EXPECT_LT(gained(), 1ms);
+  });
+}
+
+TEST(ClockSteps, ASlowLoopGetsItsStepOnceAThreadThatIsStartingHasTurnedOutToBeNoLoop) {
+  play({}, [] {
+    start_thread([] {
+      while (!main_has_ended()) sleep_to(now() + 2ms);
+    });
+    Nanos deadline = time_with_phase(10ms, 9ms);
+    run_loop(deadline, 10ms, 3);
+    EXPECT_TRUE(is_on_tick(10ms));
+    run_loop(deadline, 10ms, 10);
+    EXPECT_TRUE(is_on_tick(10ms));
+    EXPECT_LT(now() - deadline, 1us);
+  });
+}
+
 }  // namespace
 }  // namespace cotime::run::scripted

@@ -110,6 +110,35 @@ TEST(SleepingLoop, ALoopOfUpTo100MsKeepsItsPaceWhileTheClockIsUntrusted) {
   });
 }
 
+TEST(SleepingLoop, ASecondLoopThatIsOverHalfBusyAndMakesNoCallWhenLateGetsRoom) {
+  play({}, [] {
+    loop_beside(time_with_phase(1ms, 0ms), 1ms, true);
+    Nanos deadline = time_with_phase(1ms, 300us);
+    for (int tick = 0; tick < 100; ++tick, deadline += 1ms) {
+      if (now() < deadline) sleep_to(deadline);
+      ASSERT_TRUE(tick < 30 || is_on_tick(1ms)) << tick;
+      work(550us);
+    }
+  });
+}
+
+TEST(SleepingLoop, AFastLoopDoesNotSpinWhileASlowerOneOnItsCpuOverruns) {
+  for (const bool has_one_cpu : {false, true}) {
+    play({.has_one_cpu = has_one_cpu}, [&] {
+      start_thread([] {
+        Nanos deadline = time_with_phase(1ms, 0ms);
+        run_loop(deadline, 1ms, 10);
+        for (int overrun = 0; overrun < 4; ++overrun) work(1100us), sleep_to(deadline += 2ms);
+      });
+      Nanos deadline = time_with_phase(250us, 0ms);
+      run_loop(deadline, 250us, 200);
+      EXPECT_EQ(is_on_tick(250us), !has_one_cpu);
+      run_loop(deadline, 250us, 4000);
+      EXPECT_TRUE(is_on_tick(250us));
+    });
+  }
+}
+
 // The phase moves while the clock is untrusted, and the trust returns `after` a tick. Gives how many of the
 // loop's firings were on neither phase.
 int firings_between_the_phases(Nanos period, Nanos leap, Nanos after) {

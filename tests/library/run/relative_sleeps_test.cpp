@@ -106,6 +106,20 @@ TEST(RelativeSleeps, AFixedSleepWithinALoopKeepsItsWholeLength) {
   }
 }
 
+// The program's clock is a little behind as the loop wakes, and stands at the least that it may show.
+TEST(RelativeSleeps, AFixedSleepOfAWholePeriodKeepsItsLength) {
+  play({.period = 4ms, .kernel_ppm = -400, .relative_sleeps = true}, [] {
+    std::mt19937 dice(1);
+    Nanos deadline = time_with_phase(4ms, 300us);
+    for (int tick = 0; tick < 20; ++tick) sleep_for_the_rest(deadline += 4ms, dice);
+    static_cast<void>(now());
+    work(2ms);
+    const Nanos before = truth();
+    sleep_for(4ms);
+    EXPECT_GE(truth() - before, 4ms);
+  });
+}
+
 TEST(RelativeSleeps, LoopsWithNoDeadlinesAreLeftAloneAndGetNoHint) {
   const auto even = [](std::mt19937&) {  // Its period is exactly the schedule's.
     static_cast<void>(now());

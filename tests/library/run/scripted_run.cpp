@@ -27,6 +27,7 @@ constexpr int kFirstTimer = 1000;
 struct ScriptedThread {
   Nanos wakes_at{};
   Nanos worked{};
+  unsigned cpu = 0;
   std::condition_variable turn;
   std::thread thread;
 };
@@ -167,6 +168,7 @@ void start_thread(std::function<void()> body) {
   const std::scoped_lock starting(world->mutex);
   ScriptedThread& self = world->threads.emplace_back();
   self.wakes_at = world->elapsed;
+  self.cpu = world->machine.has_one_cpu ? 0 : world->threads.size();
   self.thread = std::thread([&self, body = std::move(body)] {
     std::unique_lock lock(world->mutex);
     self.turn.wait(lock, [&] { return world->running == &self; });
@@ -197,7 +199,9 @@ void sleep_to(Nanos deadline) {
 
 Nanos sleep_for(Nanos length) {
   if (const auto ended = sleep_if_for_deadline(length.count())) return Nanos{ended->left};
-  block_in_kernel(kernel_time() + length);
+  const std::int64_t end = program_now(CLOCK_MONOTONIC) + length.count();
+  for (; length > 0s; length = Nanos{end - program_now(CLOCK_MONOTONIC)})
+    block_in_kernel(kernel_time() + length);
   return {};
 }
 
@@ -277,6 +281,7 @@ using scripted::world;
 
 Ledger* ledger() { return &world->ledger; }
 TimeNamespace ahead_of_command() { return {}; }
+unsigned current_cpu() { return world->running->cpu; }
 unsigned forks() { return 0; }
 unsigned forks_either_way() { return 0; }
 void enrol_for_notice(std::uint64_t /*loop*/) {}

@@ -22,6 +22,7 @@ struct Machine {
   int kernel_ppm = 0;        // By how much the kernel's clock is faster than the reference.
   Nanos setting_cost = 2us;  // Of a timerfd_settime().
   bool relative_sleeps = false;
+  bool has_one_cpu = false;  // As the library is told. Threads still never wait for each other.
 };
 
 // Runs `program` as the main thread, and returns once all threads have ended. The rest is for those threads.

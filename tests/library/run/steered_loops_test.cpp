@@ -155,6 +155,25 @@ TEST(SteeredLoop, ASteadyLoopBesideItGetsItsTicksWithNoStepEvenAfterAMove) {
   });
 }
 
+TEST(SteeredLoop, IsNotMovedByASmallLeapOfTheSchedule) {
+  for (const Nanos leap : {120us, -120us}) {
+    play({}, [&] {
+      loop_beside(time_with_phase(1ms, 0ms), 1ms, true);
+      Nanos deadline = now();
+      const auto steer = [&] {
+        for (int tick = 0; tick < 100; ++tick) sleep_to(deadline += 1ms + Nanos{tick % 7});
+      };
+      steer();
+      ASSERT_NE(ledger()->steered_period, 0);
+      lose_trust();
+      steer();
+      regain_trust(leap);
+      steer();
+      EXPECT_EQ(gained(), 0ms);
+    });
+  }
+}
+
 TEST(SteeredLoop, OneThatReadsTheClockAndIsStalledAsItStartsIsNeverMoved) {
   for (unsigned seed = 0; seed < 2000; ++seed) {
     play({}, [&] {
@@ -361,6 +380,14 @@ TEST(SteadyLoop, MayBeginAgainFromAReadingJustAfterATick) {
     const Nanos overdue = now();
     sleep_to(overdue);
     expect_aligned(overdue, 1ms);
+  });
+}
+
+TEST(SteadyLoop, OfHalfTheSchedulesPeriodMayBeginAgainAfterASmallOverrun) {
+  play({}, [] {
+    expect_aligned(now(), 500us);
+    work(505us);
+    expect_aligned(now(), 500us);
   });
 }
 

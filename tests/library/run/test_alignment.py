@@ -56,7 +56,7 @@ def test_a_period_that_does_not_fit_is_left_alone_and_reported(press, way):
     controller = Controller(press, ["--period", "1ms"], [f"{way}:1500000"])
     controller.next_ticks(10, 1, 1_500_000)
     assert controller.finish() == {"loops": [], "unfit_period_ns": 1_500_000, "steered_period_ns": 0,
-                                   "relative_period_ns": 0, "signals": 0}
+                                   "relative_period_ns": 0, "signals": 0, "on_schedule": False}
 
 
 @pytest.mark.parametrize("timescale, ahead_s", [("utc", 0), ("TAI", 37)])
@@ -81,7 +81,15 @@ def test_a_loop_that_follows_another_clock_is_left_alone_and_the_report_says_why
     assert "about 10.0 ms is NOT on the schedule: its period is not steady" in line
     assert report_of(press, SLEEPS, "steered") == {
         "loops": [], "unfit_period_ns": 0, "steered_period_ns": 10 * MS, "relative_period_ns": 0,
-        "signals": 0}
+        "signals": 0, "on_schedule": False}
+
+
+def test_a_steady_loop_gets_its_step_once_the_process_of_such_a_loop_has_ended(press):
+    script = ["sh", "-c", f'{SLEEPS} steered >&2 && sleep 1 && exec "$@"', "sh"]
+    controller = Controller(press, ["--period", "1ms"], [f"sleep:{50 * MS}"], wrapper=script)
+    ticks = ticks_in_phase(controller, 1, 50 * MS, count=20)
+    assert min(tick.lateness for tick in ticks) < 100_000
+    assert controller.finish()["steered_period_ns"] == 10 * MS
 
 
 WITH_ANOTHER_RELEASES_LEDGER = """

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from controller import MS, PERIODIC, Controller, under_run
 from prerequisites import require, require_root
-from rig import cotime, run
+from rig import PREFIX, cotime, run, wait_for
 
 
 def wrapped(plant, *program):
@@ -205,11 +205,58 @@ def test_the_program_inherits_the_signals_that_are_ignored_or_blocked(press):
     assert run(*start, *wrapped(press, *show), timeout=60).stdout == run(*start, *show).stdout
 
 
+def report_with_exit_code(code, pid, *options):
+    def look():
+        done = subprocess.run([PREFIX / "bin/cotime", "run", "--report", str(pid), *options],
+                              capture_output=True, text=True)
+        return done.returncode == code and done.stdout
+
+    return wait_for(look, 20, f"report with exit code {code}")
+
+
+# One thread loops for good. Another loops until a line comes, and then ends or hangs.
+TWO_LOOPS = """
+import ctypes, os, sys, threading, time
+stop, PERIOD = threading.Event(), 10**7
+def loop(stops):
+    deadline = time.monotonic_ns()
+    while not (stops and stop.is_set()):
+        deadline += PERIOD
+        ctypes.CDLL(None).clock_nanosleep(1, 1, (ctypes.c_long * 2)(*divmod(deadline, 10**9)), None)
+    if sys.argv[1] == "hangs":
+        threading.Event().wait()
+for stops in (False, True):
+    threading.Thread(target=loop, args=[stops]).start()
+input()
+stop.set()
+sys.stdin.read()
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("fate", ["hangs", "ends"])
+def test_the_report_counts_the_ticks_of_a_loop_that_makes_no_more_calls_unless_it_has_ended(press, fate):
+    process = press.start(*wrapped(press, sys.executable, "-c", TWO_LOOPS, fate), stdin=subprocess.PIPE,
+                          stderr=subprocess.PIPE, text=True)
+
+    def loops(code):
+        return json.loads(report_with_exit_code(code, process.pid, "--json"))["loops"]
+
+    wait_for(lambda: len(loops(0)) == 2, 20, "two loops on the schedule")
+    print(file=process.stdin, flush=True)
+    if fate == "hangs":
+        wait_for(lambda: any(loop["late"] >= loop["overdue"] > 50 for loop in loops(1)), 20, "late ticks")
+    else:
+        wait_for(lambda: any(loop["ended"] for loop in loops(0)), 20, "a loop that has ended")
+    log = process.communicate()[1]
+    assert process.returncode == 0 and (fate == "ends" or "LEFT the schedule" in log)
+
+
 def test_a_report_can_be_had_while_the_program_runs(press):
     controller = Controller(press, ["--period", "1ms"], [f"sleep:{MS}"])
     controller.next_ticks(50)
-    [loop] = json.loads(cotime("run", "--report", controller.process.pid, "--json").stdout)["loops"]
+    [loop] = json.loads(report_with_exit_code(0, controller.process.pid, "--json"))["loops"]
     assert loop["name"] == PERIODIC.name and loop["on_time"] + loop["late"] + loop["untrusted"] >= 48
-    assert "ticks on time" in cotime("run", "--report", controller.process.pid).stdout
+    assert "ticks on time" in report_with_exit_code(0, controller.process.pid)
     controller.finish()
     assert "not a `cotime run`" in cotime("run", "--report", os.getpid(), expect=2).stderr

@@ -52,6 +52,7 @@ def test_only_the_phase_differs(press, seed):
     for thread, _, least, most, counted_pulses, _ in loops:
         # A loop may be given the tick before or after at its start, at a fault and at another's start.
         ticks = sum(reported[thread][kind] for kind in ("on_time", "late", "untrusted", "off_schedule"))
+        ticks -= reported[thread]["overdue"]  # They came after the loop had counted its own.
         assert least - FAULTS <= ticks - counted_pulses <= most + 2 * FAULTS, reported[thread]
     # A stall may come between the verdict and the program's own look.
     assert sum(line["on_time"] for line in lines) <= 1.05 * sum(loop[-1] for loop in loops) + 5

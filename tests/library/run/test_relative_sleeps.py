@@ -6,7 +6,7 @@ from statistics import median
 
 import pytest
 from controller import MS, Controller, in_phase, ticks_in_phase
-from rig import PREFIX, run, wait_for
+from rig import cotime, run, wait_for
 
 OPTIONS = ["--period", "2ms", "--relative-sleeps"]
 
@@ -24,7 +24,7 @@ def test_without_the_flag_the_loop_is_left_alone_and_the_report_names_the_flag(p
     controller = Controller(press, ["--period", "1ms"], [f"until:{10 * MS}"])
 
     def hint():
-        return run(PREFIX / "bin/cotime", "run", "--report", controller.process.pid).stdout.splitlines()
+        return cotime("run", "--report", controller.process.pid, expect=1).stdout.splitlines()
 
     controller.next_ticks(1, 1, 10 * MS)
     [line] = wait_for(lambda: "--relative-sleeps" in "".join(lines := hint()) and lines, 60, "hint")

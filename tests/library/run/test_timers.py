@@ -54,7 +54,7 @@ def test_a_relative_timer_is_moved_though_its_clock_is_the_calendar(press):
 def test_a_timer_that_counts_from_1970_is_left_on_the_calendar(press):
     report = run_timers(press, "count(time.CLOCK_REALTIME, True, 0)")
     assert report == {"loops": [], "unfit_period_ns": 10 * MS, "steered_period_ns": 0,
-                      "relative_period_ns": 0, "signals": 0}
+                      "relative_period_ns": 0, "signals": 0, "on_schedule": False}
 
 
 @pytest.mark.parametrize("absolute", [False, True])
