@@ -301,6 +301,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [A leap second that the kernel applies over 7.8 ms late can leave a gap in TAI](late-leap-leaves-a-gap-in-tai.md) | **open** |
 | [A fed system clock that is set back stays wrong for as long](fed-clock-stays-set-back.md) | **open** |
 | [A kernel timestamp from between two steps can get a false bound](bridge-cannot-see-between-steps.md) | **proved limit** |
 | [After a step ahead and its correction, a bridge gives no bound for the length of the step](bridge-doubts-skipped-times.md) | **proved limit** |

@@ -106,6 +106,28 @@ TEST(InsertedLeap, ARestartOrAnAlarmInItNeverGivesTheSecondMoment) {
   }
 }
 
+// The daemon looks at every tick of its own, and the first look after midnight comes 0.5 ms late.
+bool stays_unbroken_if_the_kernel_leaps_after(Nanos lag) {
+  constexpr Nanos kMidnight = std::chrono::days{20'000};
+  const records::Calendar announced{37s, 1s, kMidnight};
+  host::SystemClockModel model{1.0};
+  for (int look = -256; look < 16; ++look) {
+    const Nanos since_midnight = look * Rig::kTick + 500us;
+    const HostTime at{Rig::kUptime + since_midnight};
+    const std::chrono::seconds leapt = since_midnight >= lag ? 1s : 0s;
+    const host::SystemClockSample seen{at - 30ns, at + 30ns, kMidnight + since_midnight - leapt, 37s + leapt};
+    static_cast<void>(model.add(seen, {{}, announced}, Rig::kEpoch));
+  }
+  const records::Segment& segment = model.translation().segment;
+  EXPECT_GT(segment.until, HostTime{Rig::kUptime + 100ms});
+  return segment.unbroken_since < HostTime{Rig::kUptime - 1s};
+}
+
+TEST(InsertedLeap, LeavesNoGapInTaiOnAKernelThatTicksEvery10Ms) {
+  EXPECT_TRUE(stays_unbroken_if_the_kernel_leaps_after(4ms));
+  known_bug("late-leap-leaves-a-gap-in-tai", stays_unbroken_if_the_kernel_leaps_after(9ms));
+}
+
 TEST_P(Leap, IsNotMistakenForACorrectionOfTheTaiOffsetBeforeIt) {
   for (const std::string at : {"1.003", "4.503"}) {
     Rig early(kDeclared + event(GetParam() > 0 ? "at = 5\nleap = 'insert'" : "at = 5\nleap = 'delete'") +
