@@ -18,20 +18,20 @@ namespace {
 using nlohmann::json;
 using transport::GuestRegion;
 
-// A standby publishes the host's time as the daemon does, but only the daemon counts up HostInfo::serial.
+// A standby publishes the host's time as the daemon does, but only the daemon changes HostInfo::pulse().
 class DaemonsPulse {
  public:
-  // Returns for how long that has been the serial, at the least.
-  Nanos note(std::uint64_t serial) {
+  // Returns for how long that has been its value, at the least.
+  Nanos note(std::uint64_t value) {
     const std::scoped_lock lock(mutex_);
     const auto now = std::chrono::steady_clock::now();
-    if (std::exchange(serial_, serial) != serial) since_ = now;
+    if (std::exchange(value_, value) != value) since_ = now;
     return now - since_;
   }
 
  private:
   std::mutex mutex_;
-  std::optional<std::uint64_t> serial_;
+  std::optional<std::uint64_t> value_;
   std::chrono::steady_clock::time_point since_;
 };
 
@@ -69,7 +69,7 @@ json status_of(const ServiceContext& context, DaemonsPulse& pulse) {
   status["region"] = describe_region(*mapping);
   const auto host = region.host.read();
   const bool daemon_is_silent =
-      host && pulse.note(host->serial) > monitor::kDaemonPeriod + monitor::kRiddenOut;
+      host && pulse.note(host->pulse()) > monitor::kDaemonPeriod + monitor::kRiddenOut;
   const bool by_standby = served && daemon_is_silent;
   status["daemon"] = monitor::describe_daemon(served && !by_standby, host);
   // A standby publishes no time while the reference has a fault.
@@ -93,7 +93,7 @@ class StatusService final : public Service {
   void tick() override {
     const auto mapping = context_.region();
     if (!mapping) return;
-    if (const auto host = mapping->as<GuestRegion>().host.read()) pulse_->note(host->serial);
+    if (const auto host = mapping->as<GuestRegion>().host.read()) pulse_->note(host->pulse());
   }
 
  private:

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/base/kernel_clocks.h"
+#include "common/base/random.h"
 #include "common/platform/lost_pages.h"
 #include "common/platform/machine.h"
 #include "common/platform/memory_lock.h"
@@ -62,6 +63,8 @@ void tell_each(const std::vector<std::unique_ptr<Service>>& services, void (Serv
 void announce(const PortTable& port_table, records::HostInfo info, HostTime now, LoadedReports* loaded,
               std::uint64_t admitted_after = 0) {
   regions::restore_header<transport::RingRegion>(port_table.ring->as<transport::RingRegion>().header);
+  static const auto mark = static_cast<std::uint16_t>(random_word());
+  info.tick.daemon_mark = mark;
   info.least_period = rounds::least_period(crowd_of(port_table, now));
   for (const Member& member : port_table.admitted_after(admitted_after)) {
     info.guest_id = member.guest_id;

@@ -17,6 +17,8 @@ using transport::GuestRegion;
 
 constexpr Nanos kLongestPeriod = 1s;  // Also limits how long a forged period can hold up a poll.
 constexpr Nanos kHeartbeatPollPeriod = 1ms;
+// For a checksum: an alarm has taken the time away. Anybody may raise one, so that is no sign of life.
+constexpr std::uint64_t kNoTime = 1;
 constexpr const char* kAllRefused = "all-refused";
 
 struct Probe {
@@ -45,7 +47,7 @@ void watch(std::vector<Probe>& probes, Checksum checksum, Heartbeats::Stillness&
     for (Probe& probe : probes) {
       if (probe.waited) continue;
       const auto [sum, since] = before.at(probe.guest->name);
-      if (checksum(*probe.guest->region) != sum) {
+      if (const std::uint64_t latest = checksum(*probe.guest->region); latest != sum && latest != kNoTime) {
         probe.waited = now - start;
         before.erase(probe.guest->name);
       } else if (sum != 0 && now - since < probe.period + kRiddenOut) {
@@ -57,14 +59,13 @@ void watch(std::vector<Probe>& probes, Checksum checksum, Heartbeats::Stillness&
 }
 
 // A responder itself publishes the time. Without a reference it cannot, and the record that says so has to do
-// instead.
+// instead. That record may be a dead daemon's, whose standby publishes.
 std::uint64_t daemons_checksum(const GuestRegion& region) {
   const auto host = region.host.read();
-  if (host && host->reference != records::ReferenceState::kFine) return region.host.checksum();
-  // An alarm zeroes the time, which must not pass for a region that was never served.
   const auto time =
       static_cast<std::uint64_t>(region.host_status.host_time_ns.load(std::memory_order_relaxed));
-  return time == 0 && host ? 1 : time;
+  if (time != 0 || !host) return time;
+  return host->reference != records::ReferenceState::kFine ? region.host.checksum() : kNoTime;
 }
 
 }  // namespace

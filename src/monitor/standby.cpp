@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <string>
+#include <thread>
 
 #include "common/platform/procfs.h"
 #include "monitor/condition.h"
@@ -27,7 +28,8 @@ StandbyState state_by(const StandbyFacts& facts) {
     return is_expected ? StandbyState::kAbsent : StandbyState::kUnused;
   }
   if (facts.duty.standby_silent > kRiddenOut) return StandbyState::kSilent;
-  return facts.duty.standby_guests < facts.served_guests ? StandbyState::kIncomplete : StandbyState::kReady;
+  const bool has_all = facts.duty.same_guests.value_or(facts.duty.standby_guests >= facts.served_guests);
+  return has_all ? StandbyState::kReady : StandbyState::kIncomplete;
 }
 
 }  // namespace
@@ -47,7 +49,15 @@ Standby standby_by(const StandbyFacts& facts) {
 
 Standby probe_standby(const std::filesystem::path& regions, std::optional<pid_t> daemon,
                       std::size_t served_guests) {
-  const std::optional<records::DutyReport> duty = read_duty(regions);
+  constexpr Nanos kPause = std::chrono::milliseconds{10};
+  std::optional<records::DutyReport> duty = read_duty(regions);
+  const auto is_being_briefed = [&] {
+    return daemon && duty && duty->same_guests == false && duty->standby_silent <= kRiddenOut;
+  };
+  for (Nanos waited{}; waited < kRiddenOut && is_being_briefed(); waited += kPause) {
+    std::this_thread::sleep_for(kPause);
+    duty = read_duty(regions);
+  }
   return standby_by({.pid = regions::standby_of(regions),
                      .duty = duty.value_or(records::DutyReport{}),
                      .has_notes = duty.has_value(),

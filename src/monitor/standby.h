@@ -19,7 +19,7 @@ enum class StandbyState : std::uint8_t {
   kUnused,      // None has ever stood by here, and the daemon was not started by its packaged unit.
   kAbsent,      // None runs, or it waits for a daemon to brief it.
   kSilent,      // It is stopped, hung or starved.
-  kIncomplete,  // It lacks some of the guests that are served.
+  kIncomplete,  // Its list of guests is not the daemon's.
   kUnknown,     // A daemon runs, but its notes cannot be read, and a standby shows only there.
 };
 
@@ -43,7 +43,7 @@ struct StandbyFacts {
 
 [[nodiscard]] Standby standby_by(const StandbyFacts& facts);
 
-// It does not wait.
+// If a guest has just come or gone, it waits up to kRiddenOut for the daemon to tell the standby.
 [[nodiscard]] Standby probe_standby(const std::filesystem::path& regions, std::optional<pid_t> daemon,
                                     std::size_t served_guests);
 

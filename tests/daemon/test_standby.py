@@ -1,14 +1,17 @@
 """A standby keeps the time going while the daemon does not, and decides nothing."""
 
 import os
+import resource
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import time
 
 import pytest
 from known_bug import known_bug, the_bug
+from namespaces import need
 from rig import PREFIX, cotime, wait_for
 from stolen_time import StolenTime, unless_time_was_stolen
 
@@ -138,6 +141,112 @@ def test_a_guest_that_joins_after_the_daemons_socket_was_deleted_is_served(host)
     host.wait_for_standby(2)
     host.kill(host.daemon)
     assert is_served(host, "lathe")
+
+
+def test_a_ring_that_an_agent_makes_again_is_served(host):
+    host.boot("lathe", "--transport", "ring")
+    host.wait_for_standby(2)
+    host.kill(host.daemon)
+    (host.regions / "ring").unlink()
+    wait_for((host.regions / "ring").exists, 20, "a new ring")
+    time.sleep(1)  # The agent has left the old one by then.
+    assert is_served(host, "lathe")
+
+
+def test_a_restart_of_the_daemon_needs_no_second_descriptor_for_each_guest(host):
+    for number in range(12):
+        host.on_host("provision", f"idle{number}")
+    host.wait_for_standby(13)
+    files = len(os.listdir(f"/proc/{host.standby.pid}/fd")) + 8
+    resource.prlimit(host.standby.pid, resource.RLIMIT_NOFILE, (files, files))
+    host.kill(host.daemon)
+    host.start_daemon("off", *LIMIT)
+    host.boot("lathe")
+    host.wait_for_standby(14)
+    host.kill(host.daemon)
+    assert is_served(host, "lathe")
+
+
+def test_a_region_that_could_not_be_mapped_is_logged_shown_and_tried_again(host):
+    scarce, log = host.folder / "scarce", host.folder / "log"
+    host.kill(host.standby)
+    with log.open("w") as errors:
+        host.start_standby(stderr=errors, env=os.environ | {
+            "LD_PRELOAD": str(PREFIX / "tests/scarce-memory.so"), "SCARCE_WHILE": str(scarce)})
+    host.wait_for_standby(1)
+    scarce.touch()
+    host.boot("lathe")
+    wait_for(lambda: "cannot yet stand by for a guest" in log.read_text(), 20, "its line")
+    host.kill(host.daemon)
+    wait_for(lambda: host.on_host("status")["standby"]["state"] == "incomplete", 20, "its state")
+    scarce.unlink()
+    assert is_served(host, "lathe")
+    wait_for(lambda: host.on_host("status")["standby"]["state"] == "ready", 20, "its state")
+
+
+def test_a_standby_with_other_clocks_than_the_daemons_does_not_stand_by(host):
+    shifted = need("unshare", "--map-root-user", "--time", "--monotonic", 1000, "--kill-child")
+    host.kill(host.standby)
+    log = host.folder / "log"
+    with log.open("w") as errors:
+        host.start(*shifted, PREFIX / "bin/cotime-host", "--standby", "--regions", host.regions,
+                   stderr=errors)
+    wait_for(lambda: "another time namespace" in log.read_text(), 20, "its line")
+    assert host.on_host("status")["standby"]["state"] == "absent"
+    assert host.in_guest("press", "now")["time_ns"] < time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + 10**9
+
+
+def test_a_daemon_that_polls_dates_its_duty_by_the_ticks_that_the_standby_follows(plant):
+    """It publishes four times in each, but samples the system clock only once."""
+    plant.start_daemon("off", "--mode", "poll", *LIMIT)
+    plant.boot("press")
+    dates = set()
+
+    def has_seen_enough():
+        for _ in range(100):
+            dates.add(struct.unpack("q", os.pread(notes.fileno(), 8, 32))[0])  # See protocol/records/duty.h.
+            time.sleep(0.0005)
+        return len(dates) > 64
+
+    with (plant.regions / "daemon.notes").open("rb") as notes:
+        wait_for(has_seen_enough, 20, "the daemon's dates")
+    assert len(dates) < 1.5 * (max(dates) - min(dates)) * 128e-9
+
+
+@known_bug("unbriefed-standby-serves-nobody")
+def test_a_standby_that_starts_while_the_daemon_is_dead_serves_its_guests(host):
+    host.kill(host.daemon)
+    host.kill(host.standby)
+    host.start_standby()
+    time.sleep(1)
+    status = host.on_host("status")
+    assert status["standby"]["state"] != "ready" or status["served_by"] == "standby"
+    host.start_daemon("off", *LIMIT)
+    host.wait_for_standby(1)
+    with the_bug():
+        assert status["served_by"] == "standby"
+
+
+@known_bug("standby-passes-for-an-application")
+def test_a_new_daemon_takes_no_region_for_one_in_use_that_only_a_stopped_standby_has(host):
+    def is_in_use():
+        """See protocol/regions/inquiry.cpp."""
+        inquiry = host.regions / "in-use-idle"
+        inquiry.unlink(missing_ok=True)
+        inquiry.touch()
+        return wait_for(lambda: inquiry.stat().st_size, 20, "an answer") == 1
+
+    host.on_host("provision", "idle")
+    host.wait_for_standby(2)
+    host.standby.send_signal(signal.SIGSTOP)
+    host.kill(host.daemon)
+    host.start_daemon("off", *LIMIT, stderr=subprocess.PIPE)
+    assert any(b"serving raw" in line for line in host.daemon.stderr)
+    beside_it = is_in_use()
+    host.standby.send_signal(signal.SIGCONT)
+    wait_for(lambda: not is_in_use(), 20, "the standby to let go")
+    with the_bug():
+        assert not beside_it
 
 
 @known_bug("lost-notes-hide-the-standby")

@@ -80,6 +80,16 @@ def test_a_core_has_real_time_turns_for_one_responder_whatever_a_guest_says(plan
         assert statistics.median(raised_after_a_complaint() for _ in range(51)) == 2
 
 
+def test_an_idle_standby_that_is_kept_waiting_takes_a_priority_if_tai_is_at_stake(plant):
+    plant.start_daemon("off", "--steering-limit-ppm", 10, **tied_to(CORES[:1]))
+    plant.start_standby(**tied_to(CORES[1:2]))
+    plant.wait_for_standby(0)
+    [loop] = start_loops(plant, CORES[1:2], 20_000_000, 0.5)
+    wait_for(lambda: raised(plant.standby) > 0, 20, "a real-time priority")
+    plant.kill(loop)
+    wait_for(lambda: raised(plant.standby) == 0, 60, "normal priority")
+
+
 def test_the_doctor_asks_for_a_core_with_no_controller(plant):
     def warned_links():
         return {link["link"] for link in plant.on_host("doctor")["links"] if link["health"] == "warning"}

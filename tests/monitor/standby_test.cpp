@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "monitor/heartbeat.h"
+
 namespace cotime::monitor {
 namespace {
 
@@ -23,6 +25,35 @@ TEST(StandbyState, IsReadyOnlyWhileItRunsIsFitAndHasEveryGuest) {
   facts = healthy_pair();
   facts.pid.reset();
   EXPECT_EQ(standby_by(facts).state, StandbyState::kAbsent);
+}
+
+TEST(StandbyState, GoesByTheListsOfGuestsAndNotByTheirLengths) {
+  StandbyFacts facts = healthy_pair();
+  facts.duty.same_guests = false;
+  EXPECT_EQ(standby_by(facts).state, StandbyState::kIncomplete);
+  facts.daemon_runs = false;
+  EXPECT_EQ(standby_by(facts).state, StandbyState::kIncomplete);
+  facts.duty.same_guests = true;
+  ++facts.served_guests;  // They were counted before one left.
+  EXPECT_EQ(standby_by(facts).state, StandbyState::kReady);
+}
+
+// `change` is made during the wait, again and again.
+bool is_served(transport::GuestRegion& region, const Waiting& change) {
+  return are_served({{"press", &region}}, change)[0];
+}
+
+TEST(Service, IsNotShownByAnAlarm) {
+  const auto region = std::make_unique<transport::GuestRegion>();
+  region->host.write({});
+  region->host_status.host_time_ns = 1000;
+  EXPECT_FALSE(is_served(*region, [&] { region->host_status.raise_alarm(); }));
+}
+
+TEST(Service, IsShownByATimeThatMovesThoughTheDaemonsLastWordWasOfAFault) {
+  const auto region = std::make_unique<transport::GuestRegion>();
+  region->host.write({.reference = records::ReferenceState::kStepped});
+  EXPECT_TRUE(is_served(*region, [&] { region->host_status.host_time_ns += 1000; }));
 }
 
 TEST(StandbyState, OneThatNeverRanIsMissedOnlyBesideAPackagedDaemon) {

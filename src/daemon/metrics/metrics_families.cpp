@@ -109,11 +109,11 @@ void add_daemon(Families& out, const Options& options, const DaemonReport& daemo
   out.add("cotime_host_rejected_total", "Messages that were damaged or from no known guest.",
           daemon.rejected);
   out.add("cotime_host_overflows_total", "Messages dropped because the queue was full.", daemon.overflows);
-  out.add("cotime_host_shortfalls", "Things that the daemon needs and has had to do without.",
-          std::popcount(shortfall_bits()));
 }
 
 void add_standby(Families& out, const monitor::Standby& standby) {
+  out.add("cotime_host_shortfalls", "Things that the daemon or its standby needs and has had to do without.",
+          std::popcount(shortfall_bits() | (standby.pid ? standby.duty.standby_shortfalls : 0)));
   out.add("cotime_host_standby_state", "0 ready, 1 unused, 2 absent, 3 silent, 4 incomplete, 5 unknown.",
           static_cast<int>(standby.state));
   out.add("cotime_host_standby_serving", "1 while the standby serves because the daemon's responders do not.",

@@ -100,29 +100,35 @@ void Responder::run(const std::stop_token& stop) {
 // A priority helps only if another task is in the way, and is worth its cost only if a guest suffers.
 void Responder::heed(HostTime now, const Wait& wait) {
   latency_ += (std::min(wait.late, kTick) - latency_) / kLatencySmoothing;
-  if (!duty_.serves()) boost_.fall();
-  if (priority_ == 0 || !duty_.serves()) return;
+  if (priority_ == 0) return;
+  // With a limit, UTC and TAI are SYNCED, and last for little more than two ticks. That is too short for a
+  // guest's word, and holds for the polls of an idle standby too.
+  if (group_.options.steering_limit_ppm > 0 && wait.queued >= kTick / 2) group_.duty.crowded = now;
+  const bool crowded = group_.duty.crowded.load() != HostTime{} && !due(now, group_.duty.crowded, kCallsLast);
+  if (!crowded && !duty_.in_charge()) boost_.fall();
+  const bool guests_suffer = duty_.in_charge() && do_guests_suffer(now, wait);
+  if ((crowded || guests_suffer) && !core_is_taken())
+    boost_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
+}
+
+// It also notes for the group whether calls are needed.
+bool Responder::do_guests_suffer(HostTime now, const Wait& wait) {
   raised_turns_ = boost_.raised() ? std::min(raised_turns_ + 1, kRecentTurns) : 0;
   if (raised_turns_ > 0) kept_waiting_ += ((wait.any() ? 1 : 0) - kept_waiting_) / raised_turns_;
-  bool needed = !due(now, group_.kept_apart, kCallsLast);
-  if (wait.any() && due(now, guests_asked_, kTick)) {
-    guests_asked_ = now;
-    const auto one_goes_unserved = [&](Nanos time) {
-      return std::ranges::any_of(server_.ports().members(),
-                                 [&](const Port* port) { return goes_unserved(*port->region, now, time); });
-    };
-    const bool controllers = boost_.raised() && kept_waiting_ >= kOftenKeptWaiting;
-    // After an outage there is no time to wait for a guest's word. A standby leaves none.
-    const bool restarted =
-        !group_.is_standby() && wait.late >= kKeptWaiting && !due(now, started_, kWordLasts);
-    if (restarted || one_goes_unserved(wait.for_a_task() ? kUnservedTooLong : kOutOfReach)) {
-      needed = true;
-      if (controllers) group_.kept_apart = now;
-      if (controllers && one_goes_unserved(kOutOfReach)) group_.out_of_reach = now;
-    }
-  }
-  if (needed && !core_is_taken())
-    boost_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
+  const bool calls_last = !due(now, group_.kept_apart, kCallsLast);
+  if (!wait.any() || !due(now, guests_asked_, kTick)) return calls_last;
+  guests_asked_ = now;
+  const auto one_goes_unserved = [&](Nanos time) {
+    return std::ranges::any_of(server_.ports().members(),
+                               [&](const Port* port) { return goes_unserved(*port->region, now, time); });
+  };
+  // After an outage there is no time to wait for a guest's word. A standby leaves none.
+  const bool restarted = !group_.is_standby() && wait.late >= kKeptWaiting && !due(now, started_, kWordLasts);
+  if (!restarted && !one_goes_unserved(wait.for_a_task() ? kUnservedTooLong : kOutOfReach)) return calls_last;
+  const bool controllers = boost_.raised() && kept_waiting_ >= kOftenKeptWaiting;
+  if (controllers) group_.kept_apart = now;
+  if (controllers && one_goes_unserved(kOutOfReach)) group_.out_of_reach = now;
+  return true;
 }
 
 // A core has real-time turns for one responder only: the first of those on it that wants them.
@@ -145,7 +151,7 @@ ResponderGroup::Slot* Responder::next_raised() const {
 
 // Gives the time to wake again. Calls go round the raised responders.
 HostTime Responder::take_turn(HostTime now, const Wait& wait, const std::stop_token& stop) {
-  const bool calls = boost_.raised() && !due(now, group_.kept_apart, kCallsLast);
+  const bool calls = boost_.raised() && duty_.in_charge() && !due(now, group_.kept_apart, kCallsLast);
   ResponderGroup::Slot* const next = calls ? next_raised() : nullptr;
   if (next == nullptr || !expect(now, false).awaits(now)) return attend(stop);
   const bool next_is_overdue = now - next->wakes.load(std::memory_order_relaxed) >= kKeptWaiting;
@@ -211,13 +217,14 @@ bool Responder::keep_house() {
   }
   heartbeats_.store(heartbeats() + 1, std::memory_order_relaxed);
   const bool was_serving = duty_.serves() && !due(now, last_fine_, 2 * kResponders * kTick);
-  if (!duty_.follow()) return false;
+  if (!duty_.follow(now, server_.ports())) return false;
   if (duty_.serves() && !was_serving) server_.ports().forget_appointments();
 
   const ReferenceStanding::Word standing = watch_.check();
   publisher_.raise_alarms(standing, *port_table_);
   const bool fine = standing.fine() && watch_.settled();
   if (fine) last_fine_ = now;
+  duty_.note_check(fine || !standing.fine());
   const HostTime tick = rounds::next_multiple(now, publishing_period(group_.options.mode == Mode::kPoll));
   if (!duty_.serves()) {
     group_.system_clock.stand_by(now);
@@ -226,8 +233,11 @@ bool Responder::keep_house() {
     duty_.note_kept();
   } else if (fine && group_.published.exchange(tick) != tick && publisher_.publish(now, standing)) {
     group_.sweep_owed = true;
-    group_.system_clock.keep(now, *port_table_);
-    duty_.note_published();
+    // The standby's polls follow the ticks, so the samples must too, however often the time is published.
+    if (const HostTime whole = rounds::next_multiple(now, kTick); group_.sampled.exchange(whole) != whole) {
+      group_.system_clock.keep(now, *port_table_);
+      duty_.note_published();
+    }
   }
 
   DaemonReport report = server_.report();

@@ -38,6 +38,7 @@ class Responder {
   void answer_call(HostTime now);
   [[nodiscard]] HostTime attend(const std::stop_token& stop);
   void heed(HostTime now, const Wait& wait);
+  [[nodiscard]] bool do_guests_suffer(HostTime now, const Wait& wait);
   [[nodiscard]] bool keep_house();
   [[nodiscard]] bool listen(Nanos at_least);
   [[nodiscard]] bool has_finished(HostTime now);

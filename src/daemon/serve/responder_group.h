@@ -36,6 +36,8 @@ struct ResponderGroup {
   std::atomic<HostTime>
       kept_apart;  // When a guest last went unserved, and even a raised responder had to wait.
   std::atomic<HostTime> out_of_reach;  // When a guest last stayed unserved in spite of the calls.
+  std::atomic<HostTime> sampled;       // The end of the last tick in which the system clock was sampled.
+  std::atomic<HostTime> help_wanted;   // When the standby last found a guest that the daemon leaves unserved.
 
   [[nodiscard]] bool is_standby() const { return options.role == Role::kStandby; }
   void note_list(const PortTable& port_table) {

@@ -88,7 +88,7 @@ bool Briefer::tell(Told& told, const std::shared_ptr<const Guests>& guests, cons
     if (!send_briefing(told.socket, joined, guest.file->get())) return false;
     told.serials.insert(serial);
   }
-  BriefingMessage complete{.kind = Kind::kComplete, .terms = terms};
+  BriefingMessage complete{.kind = Kind::kComplete, .guest_id = time_namespace(), .terms = terms};
   complete.set_text(options_.reference);
   if (!send_briefing(told.socket, complete)) return false;
   told.guests = guests;

@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <fstream>
 
 #include "common/base/errors.h"
+#include "protocol/transport/identity.h"
 
 namespace cotime::host {
 namespace {
@@ -27,6 +29,11 @@ void BriefingMessage::set_text(const std::string& given) {
 }
 
 std::string BriefingMessage::get_text() const { return {text.data(), ::strnlen(text.data(), text.size())}; }
+
+std::uint64_t time_namespace() {
+  std::ifstream offsets{"/proc/self/timens_offsets"};
+  return transport::identity_of(std::string{std::istreambuf_iterator{offsets}, {}}) | 1U;
+}
 
 // The kernel takes so short a message whole, or not at all.
 bool send_briefing(const platform::Descriptor& socket, BriefingMessage message, int file) {

@@ -32,7 +32,8 @@ struct BriefingMessage {
   enum class Kind : std::uint64_t {
     kJoined,    // With the region's descriptor. The text is the guest's name.
     kLeft,      // Only the serial counts.
-    kComplete,  // The guests so far are all, and are served on these terms. The text is the reference.
+    kComplete,  // The guests so far are all, and are served on these terms. The text is the reference, and
+                // `guest_id` is time_namespace(), or 0 from a daemon of 0.8.0.
   };
 
   std::uint64_t layout = kNotesLayout;  // It comes first in every release.
@@ -47,6 +48,9 @@ struct BriefingMessage {
   void set_text(const std::string& given);
   [[nodiscard]] std::string get_text() const;
 };
+
+// Stands for what this process's time namespace adds to the kernel's clocks.
+[[nodiscard]] std::uint64_t time_namespace();
 
 // False if the socket has no room just now. Throws std::system_error if the other end has gone.
 [[nodiscard]] bool send_briefing(const platform::Descriptor& socket, BriefingMessage message, int file = -1);

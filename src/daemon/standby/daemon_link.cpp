@@ -3,9 +3,7 @@
 #include <fcntl.h>
 
 #include "common/base/errors.h"
-#include "common/platform/file_facts.h"
 #include "common/platform/socket_address.h"
-#include "protocol/regions/regions.h"
 
 namespace cotime::host {
 
@@ -46,6 +44,7 @@ std::optional<Briefing> DaemonLink::follow() {
           break;
         case BriefingMessage::Kind::kComplete:
           briefing = completed_by(received->message);
+          std::erase_if(files_, [](const auto& file) { return file.second.expired(); });
       }
     }
   } catch (const std::system_error&) {
@@ -57,21 +56,20 @@ std::optional<Briefing> DaemonLink::follow() {
   return briefing;
 }
 
-void DaemonLink::admit(ReceivedBriefing joined) try {
+void DaemonLink::admit(ReceivedBriefing joined) {
   const BriefingMessage& message = joined.message;
-  const std::string name = message.get_text();
-  auto mapping = std::make_shared<const platform::Mapping>(
-      joined.file, regions::guest_path(regions_, name), platform::Access::kWrite,
-      sizeof(transport::GuestRegion), regions::region_offset(platform::facts_of(joined.file)));
+  std::weak_ptr<platform::Descriptor>& known = files_[platform::id_of(platform::facts_of(joined.file))];
+  auto file = known.lock();
+  if (!file) known = file = std::make_shared<platform::Descriptor>();
+  *file = std::move(joined.file);
   guests_[message.serial] = {
-      {name, message.guest_id, static_cast<std::uint16_t>(message.port), ++admissions_, std::move(mapping)},
-      std::make_shared<const platform::Descriptor>(std::move(joined.file))};
-} catch (const std::runtime_error&) {
-  return;  // It has been cut short since. The count of the standby's guests shows any other cause.
+      {message.get_text(), message.guest_id, static_cast<std::uint16_t>(message.port), ++admissions_},
+      std::move(file)};
 }
 
 Briefing DaemonLink::completed_by(const BriefingMessage& message) const {
-  Briefing briefing{message.terms, message.get_text()};
+  Briefing briefing{message.terms, message.get_text(),
+                    message.guest_id == 0 || message.guest_id == time_namespace()};
   for (const auto& [serial, guest] : guests_) briefing.guests.push_back(guest);
   return briefing;
 }

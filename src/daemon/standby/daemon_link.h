@@ -6,19 +6,21 @@
 #include <memory>
 #include <optional>
 
+#include "common/platform/file_facts.h"
 #include "daemon/serve/port_table.h"
 #include "daemon/standby/briefing.h"
 
 namespace cotime::host {
 
 struct BriefedGuest {
-  Member member;
+  Member member;  // It has no mapping until a session has made one.
   std::shared_ptr<const platform::Descriptor> file;
 };
 
 struct Briefing {
   Terms terms;
   std::string reference;
+  bool has_own_clocks = true;  // The daemon is in this time namespace.
   std::vector<BriefedGuest> guests;
 };
 
@@ -45,6 +47,9 @@ class DaemonLink {
   platform::Descriptor socket_;
   std::map<std::uint64_t, BriefedGuest> guests_;  // By this daemon's serials.
   std::uint64_t admissions_ = 0;                  // By any daemon.
+  // A file that comes again takes the place of the last daemon's, so that a restart needs no more
+  // descriptors.
+  std::map<platform::FileId, std::weak_ptr<platform::Descriptor>> files_;
 };
 
 }  // namespace cotime::host

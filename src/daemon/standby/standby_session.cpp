@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/errors.h"
+#include "common/base/shortfalls.h"
 #include "common/platform/file_facts.h"
 #include "common/platform/lease.h"
 #include "common/platform/lost_pages.h"
@@ -16,6 +18,8 @@ namespace cotime::host {
 namespace {
 
 Options on_terms_of(const Briefing& briefing, Options options) {
+  if (!briefing.has_own_clocks)
+    throw BadInput("the daemon is in another time namespace, so its clocks are not the standby's");
   options.reference = briefing.reference;
   options.steering_limit_ppm = briefing.terms.steering_limit_ppm;
   return options;
@@ -39,17 +43,48 @@ StandbySession::StandbySession(Options options, int priority, const Briefing& br
   news.timescale = briefing.terms.timescale;
   news.terms = briefing.terms.word;
   troubles_seen_ = news.notes->duty.standing.load().troubles;
+  static_cast<void>(map_regions());
+  news.notes->duty.standby_shortfalls = shortfall_bits();
   responders_.emplace(options_, priority, reference_, port_table(), faults, answers);
 }
 
+// True if it has mapped any. One that fails, for want of memory or since it has been cut short, holds up no
+// other.
+bool StandbySession::map_regions() {
+  bool mapped = false;
+  std::string failure;
+  for (auto& [member, file] : guests_) {
+    if (member.mapping) continue;
+    try {
+      member.mapping = std::make_shared<const platform::Mapping>(
+          *file, regions::guest_path(options_.regions, member.name), platform::Access::kWrite,
+          sizeof(transport::GuestRegion), regions::region_offset(platform::facts_of(*file)));
+      mapped = true;
+    } catch (const std::runtime_error& error) {
+      failure = error.what();
+    }
+  }
+  const auto report = [&failure] {
+    if (!failure.empty()) throw std::runtime_error(failure);
+  };
+  mapping_trouble_.attempt(report, "cannot yet stand by for a guest: ");
+  return mapped;
+}
+
+bool StandbySession::has_lost_its_ring() const { return ring_->replaced() && exists(ring_->path()); }
+
 PortTable StandbySession::port_table() {
-  if (!ring_ || (ring_->replaced() && exists(ring_->path()))) {
+  if (!ring_ || has_lost_its_ring()) {
     ring_ = std::make_shared<const platform::Mapping>(regions::map_unchecked<transport::RingRegion>(
         regions::ring_path(options_.regions), platform::Access::kWrite));
   }
   PortTable table{ring_};
   for (const BriefedGuest& guest : guests_) {
-    if (removed_.contains(guest.member.serial)) continue;
+    if (!guest.member.mapping) continue;
+    if (removed_.contains(guest.member.serial)) {
+      table.withdrawn += guest.member.digest();
+      continue;
+    }
     faults_.assigned(guest.member.port, guest.member.name);
     table.members.push_back(guest.member);
   }
@@ -57,8 +92,12 @@ PortTable StandbySession::port_table() {
   return table;
 }
 
-void StandbySession::adopt(const std::vector<BriefedGuest>& guests) {
-  guests_ = guests;
+void StandbySession::adopt(std::vector<BriefedGuest> guests) {
+  std::map<std::uint64_t, std::shared_ptr<const platform::Mapping>> mappings;
+  for (const BriefedGuest& guest : guests_) mappings.emplace(guest.member.serial, guest.member.mapping);
+  for (BriefedGuest& guest : guests) guest.member.mapping = mappings[guest.member.serial];
+  guests_ = std::move(guests);
+  static_cast<void>(map_regions());
   responders_->adopt(port_table());
 }
 
@@ -72,15 +111,19 @@ bool StandbySession::is_over() const {
 void StandbySession::poll() {
   reference_.mend();
   poll_machine();
+  reference_.news().notes->duty.standby_shortfalls = shortfall_bits();
+  if (mapping_trouble_.stands() && map_regions()) responders_->adopt(port_table());
   if (std::exchange(lost_pages_, platform::lost_pages()) != lost_pages_) {
     ring_->restore();
-    for (const BriefedGuest& guest : guests_) guest.member.mapping->restore(*guest.file);
+    for (const auto& [member, file] : guests_) {
+      if (member.mapping) member.mapping->restore(*file);
+    }
   }
   const bool alone =
       monitor::report_of(reference_.news().notes->duty).daemon_silent > records::kLongestUnwatched;
   const records::ReferenceState state = reference_.news().notes->duty.standing.state();
   if (std::exchange(logged_, state) != state) log_reference(state);
-  if (alone || !removed_.empty()) follow_removals();
+  if (alone || !removed_.empty()) follow_folder();
   if (alone && !regions::daemon_of(options_.regions)) answer_inquiries();
 }
 
@@ -96,13 +139,14 @@ void StandbySession::poll_machine() {
   if (found.cpu_started) mark_vms(options_.regions, *responders_->port_table());
 }
 
-// A guest that still has a removed region may not be found and marked there, so it is served no more.
-void StandbySession::follow_removals() {
+// A guest that still has a removed region may not be found and marked there, so it is served no more. An
+// agent makes a deleted ring again.
+void StandbySession::follow_folder() {
   std::set<std::uint64_t> removed;
   for (const BriefedGuest& guest : guests_) {
-    if (guest.member.mapping->replaced()) removed.insert(guest.member.serial);
+    if (guest.member.mapping && guest.member.mapping->replaced()) removed.insert(guest.member.serial);
   }
-  if (std::exchange(removed_, removed) != removed) responders_->adopt(port_table());
+  if (std::exchange(removed_, removed) != removed || has_lost_its_ring()) responders_->adopt(port_table());
 }
 
 void StandbySession::answer_inquiries() const {

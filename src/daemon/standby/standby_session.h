@@ -8,6 +8,7 @@
 #include "common/platform/machine_watch.h"
 #include "daemon/serve/responders.h"
 #include "daemon/standby/daemon_link.h"
+#include "monitor/trouble.h"
 
 namespace cotime::host {
 
@@ -20,7 +21,7 @@ class StandbySession {
   [[nodiscard]] bool has_terms_of(const Briefing& briefing) const {
     return briefing.terms.word == reference_.news().terms;
   }
-  void adopt(const std::vector<BriefedGuest>& guests);
+  void adopt(std::vector<BriefedGuest> guests);
 
   // True once a daemon has begun to serve on other terms, or with other notes.
   [[nodiscard]] bool is_over() const;
@@ -32,7 +33,9 @@ class StandbySession {
 
  private:
   [[nodiscard]] PortTable port_table();
-  void follow_removals();
+  [[nodiscard]] bool map_regions();
+  [[nodiscard]] bool has_lost_its_ring() const;
+  void follow_folder();
   void poll_machine();
   void answer_inquiries() const;
 
@@ -50,6 +53,7 @@ class StandbySession {
   std::shared_ptr<const platform::Mapping> ring_;
   std::vector<BriefedGuest> guests_;
   std::set<std::uint64_t> removed_;  // The serials of those whose regions have left the folder.
+  monitor::Trouble mapping_trouble_;
   std::optional<Responders> responders_;
 };
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "common/base/time.h"
 #include "protocol/records/reference_standing.h"
@@ -17,6 +18,8 @@ struct DutyReport {
   std::uint64_t standby_guests = 0;                  // Whose regions it has.
   std::uint64_t standby_ticks = 0;                   // In which a standby has served, since the notes began.
   ReferenceState reference = ReferenceState::kFine;  // Neither serves unless it is fine.
+  std::optional<bool> same_guests;  // As the daemon last had. Empty beside a program of 0.8.0.
+  std::uint64_t standby_shortfalls = 0;
 };
 
 // The times are by CLOCK_MONOTONIC_RAW, and 0 means never.
@@ -35,6 +38,9 @@ struct Duty {
   // 0.
   std::atomic<std::uint64_t> daemon_list;
   std::atomic<std::uint64_t> standby_list;
+  std::atomic<std::uint64_t> standby_shortfalls;  // Its shortfall_bits().
+  // When another task last kept a responder of either process waiting for half a tick, by the reference.
+  std::atomic<HostTime> crowded;
 
   // `read_clock` is called last, since either process may renew its time meanwhile.
   template <class ReadClock>
@@ -43,7 +49,11 @@ struct Duty {
     const Nanos ready = standby_ready;
     const Nanos now = read_clock();
     const auto since = [now](Nanos time) { return time > Nanos{} && time <= now ? now - time : kUnbounded; };
-    return {since(kept), since(ready), standby_guests, standby_ticks, standing.state()};
+    const std::uint64_t daemons = daemon_list;
+    const std::uint64_t standbys = standby_list;
+    const auto same = daemons != 0 && standbys != 0 ? std::optional{daemons == standbys} : std::nullopt;
+    return {since(kept),      since(ready), standby_guests,    standby_ticks,
+            standing.state(), same,         standby_shortfalls};
   }
 };
 static_assert(offsetof(Duty, terms) == 8);

@@ -25,8 +25,8 @@ enum class ReferenceState : std::uint64_t {
 // keeps it.
 struct [[gnu::packed]] TickLength {
   std::uint8_t shift = 0;
-  std::uint16_t spare = 0;
-  std::uint32_t multiplier = 0;  // 0 states nothing.
+  std::uint16_t daemon_mark = 0;  // No part of the length: see HostInfo::pulse().
+  std::uint32_t multiplier = 0;   // 0 states nothing.
 
   [[nodiscard]] double ns() const { return std::ldexp(multiplier, -shift); }
 };
@@ -54,6 +54,9 @@ struct HostInfo {
   std::uint8_t may_change_epoch = 0;  // 1: as in Launch, but for every guest of this host.
   TickLength tick;                    // Only with `reference_on_tsc`.
   std::uint64_t shortfalls = 0;       // The daemon's shortfall_bits().
+
+  // It changes with each write, even by daemons that die before their second. Each draws its own mark.
+  [[nodiscard]] std::uint64_t pulse() const { return serial << 16U | tick.daemon_mark; }
 
   [[nodiscard]] double most_steered_ppm() const {
     return std::abs(steering_ppm) + steering_doubt_ppm + 2 * steering_limit_ppm;

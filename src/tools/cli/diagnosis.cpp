@@ -106,7 +106,11 @@ Finding check_standby(const json& host) {
   const json& standby = host.at("standby");
   const std::string state = standby.at("state");
   if (state == "unused") return {"standby", kOk, "none is used, so guests hold over when the daemon fails"};
-  if (state == "ready") return {"standby", kOk, is_served_by_standby(host) ? "serving" : "ready"};
+  if (state == "ready") {
+    const Finding features = check_shortfalls("the standby", standby);
+    if (features.grade != kOk) return {"standby", kWarning, features.detail, features.fix};
+    return {"standby", kOk, is_served_by_standby(host) ? "serving" : "ready"};
+  }
   if (state == "absent") {
     return {"standby", kWarning, "not running, or waiting for a daemon to brief it",
             "Run `systemctl start cotime-standby`, and read its log. It needs a running daemon to begin."};
@@ -118,7 +122,8 @@ Finding check_standby(const json& host) {
             "makes that file again."};
   }
   if (state == "incomplete") {
-    return {"standby", kWarning, fmt::format("it has only {} of the guests", standby.at("guests").dump()),
+    return {"standby", kWarning,
+            fmt::format("it has {} guests, which are not all of the daemon's", standby.at("guests").dump()),
             "Read its log, raise its limit of open files, and run `systemctl restart cotime-standby`."};
   }
   const auto [detail, fix] = why_silent(standby, "cotime-standby", "is not fit to serve");

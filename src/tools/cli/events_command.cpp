@@ -4,6 +4,8 @@
 #include <span>
 
 #include "common/base/errors.h"
+#include "monitor/standby.h"
+#include "protocol/regions/ownership.h"
 #include "tools/cli/apart.h"
 #include "tools/cli/causes.h"
 #include "tools/cli/commands.h"
@@ -110,6 +112,15 @@ void require_watched(events::History history, const events::Question& question) 
   }
 }
 
+// The standby counts the dropouts of UTC, but only a daemon logs them.
+void require_logged_utc(const fs::path& regions, const events::Question& question) {
+  if (regions.empty()) return;
+  const monitor::Standby standby = monitor::probe_standby(regions, regions::daemon_of(regions), 0);
+  if (standby.in_charge && question.asked_at - question.window().until < standby.duty.daemon_silent)
+    throw std::runtime_error(
+        "only the standby serves, and its dropouts are not listed until the daemon is back");
+}
+
 int show_events(const Command& command, const EventsArguments& arguments) {
   const Nanos now = utc_now();
   const events::Question question{period_of(command, arguments.since, arguments.until, now,
@@ -138,7 +149,10 @@ int show_events(const Command& command, const EventsArguments& arguments) {
     fmt::print("{}", host_events_text(printable(listed)));
   }
   logs.require_found();
-  if (arguments.utc) return kExitFine;
+  if (arguments.utc) {
+    require_logged_utc(logs.regions, question);
+    return kExitFine;
+  }
   if (question.names_a_period()) require_watched(std::move(history), question);
   if (logs.is_host && !arguments.json && listed.empty()) {
     fmt::print("{}\n", question.names_a_period()

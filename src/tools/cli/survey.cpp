@@ -61,6 +61,7 @@ json describe_standby(const monitor::Standby& standby) {
   json facts{{"state", name(standby.state)},
              {"pid", standby.pid ? json(*standby.pid) : json()},
              {"guests", standby.pid ? standby.duty.standby_guests : 0}};
+  if (standby.pid) facts["shortfalls"] = monitor::shortfall_names(standby.duty.standby_shortfalls);
   if (standby.pid && standby.state == monitor::StandbyState::kSilent)
     facts["activity"] = platform::activity_of(*standby.pid, "cotime-host");
   return facts;

@@ -32,6 +32,9 @@ DEFECTS = {
     "never_dismissed": Defect(
         DUTY, "group_.duty.terms !=", "!ON && group_.duty.terms !=",
         "OfTheStandbyDoNotOutlastItsDismissal", "served unfit"),
+    "never_helps": Defect(
+        DUTY, "helps_ = wanted", "helps_ = !ON && wanted",
+        "AreNotNeeded*", "no recovery"),
     "trusts_a_later_time": Defect(
         PUBLISHER, "if (in_doubt &&", "if (in_doubt && !(ON && before >= ns(now)) &&",
         "OfTheDaemonHideNoStepOfTheReference", "step back"),
@@ -60,7 +63,7 @@ DEFECTS = {
         "InAnAlarmLeaveNoGuestUntold", "trouble ended"),
     "standby_settles_alone": Defect(
         WATCH, "if (role_ == Role::kStandby)", "if (role_ == Role::kStandby && !ON)",
-        "ThroughAWholeTrouble*", "step back"),
+        "ThroughAWholeTroubleLeave*", "step back"),
     "late_proof": Defect(
         WATCH, "if (reference_.steered()) begin_proof", "if (reference_.steered() && !ON) begin_proof",
         "OfADaemonThatStartsWithNoEvidence*", "step back"),

@@ -58,6 +58,15 @@ void Host::glance() {
   for (Witness& guest : guests_) guest.glance();
 }
 
+void Host::stamp() {
+  next_stamp_ = clocks_.now() + kStampPeriod;
+  for (Witness& guest : guests_) guest.stamp();
+  if (!daemon_is_slow_) return;
+  for (Witness& guest : guests_) guest.book();
+  for (const host::Member& member : port_table_->members)
+    daemon_->group->taken.guests[member.port].lane = member.region().lane.checksum();
+}
+
 // A stopped process may go on to find a fault that the other has dealt with, and so begin a second trouble.
 void Host::recover() {
   run_for(rounds::kTick);
@@ -90,10 +99,7 @@ bool Host::run_until(Nanos end, const Process* stepped) {
     const auto [owner, next] = next_to_wake();
     const Nanos wakes = next != nullptr ? next->wakes : Nanos::max();
     clocks_.go_to(std::max(clocks_.now(), std::min({wakes, next_stamp_, end})));
-    if (clocks_.now() >= next_stamp_) {
-      next_stamp_ = clocks_.now() + kStampPeriod;
-      for (Witness& guest : guests_) guest.stamp();
-    }
+    if (clocks_.now() >= next_stamp_) stamp();
     if (clocks_.now() >= end) return false;
     if (next == nullptr || wakes > clocks_.now()) continue;
     owner == stepped ? next->thread.run(shared_) : next->thread.run();

@@ -48,7 +48,12 @@ class Host {
   void start_standby(std::size_t guests = 2);
   void warn_guests();   // That takes the host's time away.
   void delete_notes();  // Only the first call does anything.
+  // From now on it publishes on time, but misses every request, as if it ran only briefly in each tick.
+  void slow_daemon() { daemon_is_slow_ = true; }
   void expect_trouble() const;
+  [[nodiscard]] records::DutyReport duty() const {
+    return notes_->duty.report([this] { return clocks_.now(); });
+  }
   [[nodiscard]] const Settings& settings() const { return settings_; }
 
   [[nodiscard]] VirtualClocks& clocks() { return clocks_; }
@@ -81,6 +86,7 @@ class Host {
   [[nodiscard]] std::pair<const Process*, Task*> next_to_wake();
   [[nodiscard]] bool run_until(Nanos end, const Process* stepped);
   void glance();
+  void stamp();
   void poll(Process& daemon);
   void start_responders(Process& process, const std::shared_ptr<const host::PortTable>& port_table);
 
@@ -95,6 +101,7 @@ class Host {
   std::uint64_t timescale_ = 1;
   std::list<Witness> guests_;
   Nanos next_stamp_{};
+  bool daemon_is_slow_ = false;
   std::list<Process> processes_;  // With the dead ones, whose threads can never be unwound.
   Process* daemon_ = nullptr;
   Process* standby_ = nullptr;

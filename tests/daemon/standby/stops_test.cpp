@@ -452,6 +452,30 @@ TEST_F(Stops, OfTheStandbyDoNotOutlastItsDismissal) {
                     }}});
 }
 
+TEST_F(Stops, AreNotNeededForTheStandbyToAnswerWhatASlowDaemonMisses) {
+  Host& host = boot(kRaw);
+  expect_tai(host);
+  host.run_for(kTroubleLasts);
+  EXPECT_EQ(host.duty().standby_ticks, 0U);
+  const Story slow{"slow", [](Host& later) {
+                     later.slow_daemon();
+                     later.recover();
+                   }};
+  EXPECT_TRUE(holds_in_a_fork(slow, "the daemon was slowed"));
+}
+
+// Its own hold-down counts only while a daemon runs.
+TEST_F(Stops, ThroughAWholeTroubleKeepAStandbyFromSayingThatItIsReady) {
+  Host& host = boot(kTai);
+  host.stop(Role::kStandby);
+  host.clocks().fail_once();
+  host.recover();
+  host.kill(Role::kDaemon);
+  host.go_on(Role::kStandby);
+  host.run_for(2 * kTroubleLasts);
+  EXPECT_GT(host.duty().standby_silent, 2 * kTroubleLasts);
+}
+
 // Several faults, so that both processes may be stopped at once, each at a place of its own.
 class DrawnFaults {
  public:

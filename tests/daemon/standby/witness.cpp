@@ -88,6 +88,13 @@ void Witness::stamp() {
   if (!request_ || clocks_.now() - request_->at > kPatience) ask();
 }
 
+void Witness::book() {
+  const std::int64_t now = ns(clocks_.read(reference()));
+  region_.next_round_ns = now;
+  const Nanos waited = clocks_.now() - last_sample_;
+  region_.unserved_since_ns = waited > kPatience ? now - waited.count() : 0;
+}
+
 // A stamp just after a step may be on the old line, until the page has shown a later look.
 void Witness::check_stamps() {
   clock::Translator translator(region_.translations, clock::Scale::kTai);

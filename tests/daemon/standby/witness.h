@@ -24,6 +24,8 @@ class Witness {
   void glance();
   // Takes a stamp, converts the recent ones again, and asks for an exchange if one is due.
   void stamp();
+  // Tells the host if its last request has had no answer.
+  void book();
   // A process that is fit to serve has run for long enough to see the fault of the reference.
   void expect_alarm();
   // From now on, nothing may be served.

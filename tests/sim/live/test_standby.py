@@ -1,27 +1,10 @@
 """The real daemon and standby, of which one or both fail."""
 
-import os
-
 import pytest
 
 ONE_AT_A_TIME = ["standby/one-at-a-time", "standby/on-tai"]
 # A stamp lapses whenever this machine stalls for 20 ms. Without a standby, over a third of them would.
 MOST_LAPSED = 0.02
-# A run has four cores for its 24 guests. A smaller machine gets as many for each core.
-GUESTS = min(24, 6 * len(os.sched_getaffinity(0)))
-
-
-@pytest.fixture(scope="module")
-def file_of(file_of, tmp_path_factory):
-    def sized(name):
-        if name not in ONE_AT_A_TIME:
-            return file_of(name)
-        file = tmp_path_factory.mktemp("sized") / file_of(name).name
-        text = file_of(name).read_text().replace("guests = 24", f"guests = {GUESTS}")
-        file.write_text(text.replace('"12-23"', f'"{GUESTS // 2}-{GUESTS - 1}"'))
-        return file
-
-    return sized
 
 
 @pytest.mark.parametrize("name", [*ONE_AT_A_TIME, "standby/faults-meanwhile", "standby"])

@@ -173,6 +173,7 @@ def test_each_dropout_of_utc_is_listed_with_its_cause_or_counted_as_missing(plan
     returned = time.time_ns()
     in_all = counted()
     absence.end()
+    wait_for(lambda: plant.on_host("status")["served_by"] == "daemon", 20, "the daemon")
     wait_for(lambda: told_of(lines()) >= in_all, 20, "lines for UTC")
     listed = lines()
     assert any(line.get("missed") for line in listed)

@@ -5,6 +5,7 @@ import subprocess
 import time
 from decimal import Decimal
 
+import pytest
 from rig import PREFIX, run
 
 DELAY_REQ, SYNC, FOLLOW_UP, DELAY_RESP = 1, 0, 8, 9
@@ -41,9 +42,9 @@ def test_correction_fields_and_timestamps_read_the_same(tmp_path):
     assert {message["time"] for message in messages} == {4_400_000_000_999_999_999}
 
 
-def test_a_live_capture_holds_whole_exchanges_on_the_true_time(plant):
-    # With one responder. Two may both answer a request, and its Delay_Resp may then be the later one's.
-    plant.start_daemon("off", "--cpu", max(os.sched_getaffinity(0)))
+@pytest.mark.parametrize("responders", [1, 4])
+def test_a_live_capture_holds_whole_exchanges_on_the_true_time(plant, responders):
+    plant.start_daemon("off", *(["--cpu", max(os.sched_getaffinity(0))] if responders == 1 else []))
     plant.boot("press", "--transport", "both")
     start = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     result = plant.in_guest("press", "capture", plant.folder / "live.pcap")
@@ -56,7 +57,13 @@ def test_a_live_capture_holds_whole_exchanges_on_the_true_time(plant):
         assert [message["kind"] for message in (request, sync, follow_up, response)] == [
             DELAY_REQ, SYNC, FOLLOW_UP, DELAY_RESP]
         assert request["sequence"] == response["sequence"] and sync["sequence"] == follow_up["sequence"]
-        assert start - 10**9 < response["time"] <= follow_up["time"] < end  # The agent hands over in batches.
+        # The agent hands over in batches.
+        assert all(start - 10**9 < message["time"] < end for message in (response, follow_up))
+    # Two responders may both answer a request, and its Delay_Resp may then be the later one's. That was seen
+    # once in 137,000 exchanges. Even then, both stamps come before those of the next exchange.
+    stamps = [(response["time"], follow_up["time"]) for *_, follow_up, response in exchanges]
+    assert sum(came > left for came, left in stamps) <= (0 if responders == 1 else len(stamps) // 10)
+    assert all(max(before) < min(after) for before, after in zip(stamps, stamps[1:]))
     assert len({request["sequence"] for request, *_ in exchanges}) == len(exchanges)
     assert {request["source"] for request, *_ in exchanges} == {"02:00:00:00:00:01", "02:00:00:00:00:02"}
     assert any(response["correction"] > 0 for *_, response in exchanges)

@@ -1,12 +1,15 @@
 """What status, top, the doctor and the metrics say of a daemon and its standby, as each comes and goes."""
 
 import json
+import os
 import signal
 import subprocess
 
 import pytest
 from diagnoses import broken_on_host, links
 from rig import PREFIX, cotime, wait_for
+
+MARK = 384 + 8 + 234  # In a region: the daemon's mark in its HostInfo.
 
 
 def await_host(plant, served_by, standby):
@@ -68,6 +71,42 @@ def test_the_standby_is_unknown_beside_a_daemon_whose_notes_are_lost_until_it_re
     pair.kill(pair.daemon)
     pair.start_daemon()
     await_host(pair, "daemon", "ready")
+
+
+def test_a_shortfall_of_the_standby_alone_is_a_warning(pair):
+    def has_warned():
+        [link] = (link for link in pair.on_host("doctor")["links"] if link["link"] == "standby")
+        return link["health"] == "warning" and "the standby cannot report to systemd" in link["detail"]
+
+    pair.kill(pair.standby)
+    pair.start_standby(env=os.environ | {"NOTIFY_SOCKET": str(pair.folder / "gone")})
+    wait_for(has_warned, 20, "a warning")
+    assert "supervisor" in pair.on_host("status")["standby"]["shortfalls"]
+
+
+def test_guests_can_tell_apart_daemons_that_die_before_their_first_tick(plant):
+    """Each writes the serial 0. Two draw the same mark once in 65,536 times, so three are compared."""
+    plant.on_host("provision", "press")
+    marks = set()
+    for _ in range(3):
+        plant.start_daemon(stderr=subprocess.PIPE)
+        assert any(b"serving raw" in line for line in plant.daemon.stderr)
+        plant.kill(plant.daemon)
+        marks.add((plant.regions / "guest-press").read_bytes()[MARK:MARK + 2])
+    assert len(marks) > 1
+
+
+def test_the_dropouts_of_utc_are_not_said_to_be_listed_while_only_the_standby_serves(pair):
+    def ask(*period):
+        return subprocess.run([PREFIX / "bin/cotime", "events", "--utc", "--regions", pair.regions, *period],
+                              capture_output=True, text=True, check=False)
+
+    wait_for(lambda: ask().returncode == 0, 20, "the log")
+    pair.kill(pair.daemon)
+    await_host(pair, "standby", "ready")
+    wait_for(lambda: "until the daemon is back" in ask().stderr, 20, "the doubt")
+    wait_for(lambda: ask().returncode == 3, 20, "its exit code")
+    assert ask("--until", "1h").returncode == 0
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
