@@ -264,6 +264,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 |---|---|
 | [Kills left drafts behind, and the daemon grew with every name](kills-and-departures-leave-litter.md) | **open** |
 | [Lost notes hide the standby, or dismiss it](lost-notes-hide-the-standby.md) | **open** |
+| [A standby that starts while the daemon is dead serves nobody](unbriefed-standby-serves-nobody.md) | **open** |
+| [A new daemon takes the standby's old descriptors for an application's](standby-passes-for-an-application.md) | **open** |
 | [Three ways to move a TSC are seen only afterwards](moved-tsc-is-seen-only-afterwards.md) | **proved limit** |
 | [A slew of the reference was served as sound, and saved as each guest's frequency](slew-is-served-and-saved.md) | **proved limit** |
 | [A correction that no chronyd confirms takes the guests' margin for a minute](unconfirmed-correction-takes-the-margin.md) | **proved limit** |
@@ -283,6 +285,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A new socket ended the standby's briefing](new-socket-ends-the-briefing.md) | fixed |
 | [With no inotify instance left, the daemon refused to start](no-inotify-no-daemon.md) | fixed |
 | [A restart after the notes were lost took TAI from old stamps](overlap-unbounds-old-stamps.md) | fixed |
+| [With `mode = "poll"`, a takeover could cost every guest its TAI](poll-mode-leaves-the-standby-too-little-time.md) | fixed |
 | [A PTP device that comes back is never opened again](ptp-device-is-never-opened-again.md) | fixed |
 | [A sound reference lost its timescale to another clock's slew, or to old steps](reference-is-judged-by-a-steered-witness.md) | fixed |
 | [Each refused guest cost a full host 13 ms in every pass](refused-guests-trip-the-watchdog.md) | fixed |
@@ -290,10 +293,17 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A guest that wrote over an unlisted ring kept the daemon from starting](scribbled-ring-stops-the-daemon.md) | fixed |
 | [After a SIGHUP the daemon stays down for over a second](sighup-waits-for-the-timer.md) | fixed |
 | [A reference that left its limit slowly raised no alarm](slow-oversteering-raises-no-alarm.md) | fixed |
+| [A daemon that got a little time kept its standby idle](slowed-daemon-keeps-the-standby-idle.md) | fixed |
+| [A standby that once failed to map a region never tried again](standby-gives-up-on-a-region.md) | fixed |
+| [A standby that served alone kept a deleted ring](standby-keeps-the-deleted-ring.md) | fixed |
 | [A responder of the standby spun for ever](standby-responder-spins-for-ever.md) | fixed |
 | [A standby that lacked a guest kept the daemon from alarming it](standby-swallows-the-alarm.md) | fixed |
+| [A standby in another time namespace would have served its own time](standby-with-other-clocks-serves.md) | fixed |
 | [A reference that stood still was served on, with no alarm](standing-reference-hangs-a-responder.md) | fixed |
+| [On an overloaded host, TAI lapsed beside a standby](tai-lapses-beside-a-standby.md) | fixed |
+| [A standby with an old list of guests said that it was ready](unbriefed-standby-says-ready.md) | fixed |
 | [A guest that is named `1.10` without quotes silently becomes `1.1`](unquoted-name-read-as-number.md) | fixed |
+| [A standby that could not vouch for the reference said that it was ready](unsettled-standby-says-ready.md) | fixed |
 | [A TSC that the kernel had declared unstable was accepted](unstable-tsc-is-still-listed.md) | fixed |
 | [Unloading the module `msr` hides a write to a CPU register](written-register-is-forgotten.md) | fixed |
 
@@ -621,6 +631,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A dropout that ended unseen made all the time until the next boot bad](unseen-end-makes-synced-time-bad.md) | fixed |
 | [`cotime events --until` leaves out dropouts from before that time](until-drops-its-decimals.md) | fixed |
 | [A UTC dropout lasted 57 years, or never aged, after a change of reference](utc-dropout-spans-two-timescales.md) | fixed |
+| [`events --utc` gave an empty list for dropouts in the daemon's absence](utc-events-miss-the-standbys-time.md) | fixed |
 | [A VM that visited a host changed the verdict on its past](visitor-spoils-a-hosts-past.md) | fixed |
 | [Events that waited for the disk died with the daemon](waiting-events-die-with-the-daemon.md) | fixed |
 | [Events that waited for a full disk vanished when the agent was restarted](waiting-events-lost-at-a-restart.md) | fixed |
@@ -637,6 +648,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 |---|---|
 | [A restart of the daemon hides a fault of the reference from `CotimeReferenceBroken`](restart-hides-a-fault-from-its-alert.md) | **open** |
 | [A revert to a later snapshot of the same boot pages for old faults](revert-to-a-later-snapshot-pages.md) | **open** |
+| [An alarm passed for a sign of life of a stopped daemon](alarm-passes-for-a-live-daemon.md) | fixed |
 | [An alert outlasted the cure that the runbook gave for it](alert-outlasts-its-cure.md) | fixed |
 | [Alerts took a stratum for a class, and a restored boot for a new one](alerts-compare-unlike-things.md) | fixed |
 | [A dropout before a guest's first scrape raised no alert](alerts-need-an-earlier-scrape.md) | fixed |
@@ -649,6 +661,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [The doctor blames the daemon if every region is closed to it](doctor-blames-the-daemon-for-a-closed-region.md) | fixed |
 | [The host's doctor is healthy beside a VM that has lost its region](doctor-misses-a-guest-with-no-region.md) | fixed |
 | [The doctor passes an application that is left on an earlier page](doctor-passes-a-stranded-application.md) | fixed |
+| [The tools denied that a standby served, if the daemon died just after a fault](guest-denies-a-serving-standby.md) | fixed |
+| [In a quick crash loop, guests named a standby that did not exist](guest-names-a-standby-that-is-not-there.md) | fixed |
 | [The doctor says `healthy`, and `calibration show` says that the guest's copy is `ok`, while the state disk hangs](hung-disk-called-healthy.md) | fixed |
 | [A guest with no clock does not page until a dead agent's margin has run out](long-margin-delays-the-page.md) | fixed |
 | [One link that leads to itself in the folder of regions makes `status` and `doctor` fail for every guest](looping-link-fails-status.md) | fixed |
@@ -664,6 +678,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [After going back to 0.3.0, the host showed the last agent's shortfalls until a reboot](shortfall-outlives-its-agent.md) | fixed |
 | [`CotimeGuestSilent` paged while the guest was still SYNCED](silent-agent-pages-while-synced.md) | fixed |
 | [The host counted a guest with no agent as SYNCED, whatever had become of it](stale-guest-counted-as-synced.md) | fixed |
+| [The standby's shortfalls reached only its own log](standbys-shortfalls-are-not-shown.md) | fixed |
 | [`cotime status` crashed after it had printed its answer](status-crashes-as-it-ends.md) | fixed |
 | [A plain user's `status` failed on a machine with the packaged daemon](status-fails-beside-a-closed-default-folder.md) | fixed |
 | [`status` and the metrics show a faultless guest while an application is left on a lost page](status-hides-a-stranded-handle.md) | fixed |
