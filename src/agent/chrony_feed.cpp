@@ -121,7 +121,9 @@ class ChronyFeed final : public Service {
   [[nodiscard]] int leap_to_announce(int leap, Nanos utc) {
     const auto now = std::chrono::steady_clock::now();
     const Nanos setting = system_clock_->setting();
-    if (std::exchange(setting_, setting) != setting) reversed_until_ = now + kLeapReversal;
+    // `leapsectz` raises the flag hours before a host may, so a step before the host's news counts too.
+    const bool is_news = std::exchange(leap_, leap) != leap;
+    if (std::exchange(setting_, setting) != setting || is_news) reversed_until_ = now + kLeapReversal;
     if (leap == 0 || now >= reversed_until_ || 24h - utc % 24h < kLastLeapNews) return leap;
     const auto translation = context_.region()->as<transport::GuestRegion>().translations.latest();
     const bool host_will_leap =
@@ -171,6 +173,7 @@ class ChronyFeed final : public Service {
   const Options& options_;
   std::optional<clock::KernelClock> system_clock_;  // Only if there is a feed.
   Nanos setting_{};
+  int leap_ = 0;  // As the host last announced it.
   std::chrono::steady_clock::time_point reversed_until_;
   std::optional<SocketAddress> address_ = SocketAddress::of(options_.chrony_socket.native());
   std::chrono::steady_clock::time_point none_unread_;

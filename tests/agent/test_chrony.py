@@ -220,9 +220,14 @@ def test_the_feed_is_quick_enough_to_follow_a_gentle_slew(plant):
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
         listener.bind(str(plant.folder / "feed.sock"))
         listener.settimeout(10)
-        times = [struct.unpack_from("qq", listener.recv(64)) for _ in range(60)]
-    gaps = sorted(b[0] - a[0] + (b[1] - a[1]) / 1e6 for a, b in zip(times, times[1:]))
-    assert gaps[10] < SLOWEST_FEED_S
+
+        def sixth_of_gaps_is_short():
+            """A busy machine only lengthens gaps, so no stretch of a slower feed can pass."""
+            times = [struct.unpack_from("qq", listener.recv(64)) for _ in range(60)]
+            gaps = sorted(b[0] - a[0] + (b[1] - a[1]) / 1e6 for a, b in zip(times, times[1:]))
+            return gaps[10] < SLOWEST_FEED_S
+
+        wait_for(sixth_of_gaps_is_short, 20, "quick stretch of the feed")
 
 
 def test_a_pending_leap_second_is_passed_on(plant):
@@ -248,8 +253,7 @@ def test_a_leap_that_a_step_has_made_the_host_forget_is_not_passed_on(plant):
         assert announced == 0
 
 
-@pytest.mark.parametrize("is_announced_first", [
-    True, pytest.param(False, marks=known_bug("step-before-the-announcement-loses-the-leap"))])
+@pytest.mark.parametrize("is_announced_first", [True, False])
 def test_a_guest_that_was_stepped_hears_of_the_opposite_leap(plant, is_announced_first):
     """Only that makes chronyd arm the kernel's leap again, if its time zone files have raised the flag."""
     announced, stepped, feed_socket = (plant.folder / name for name in ("announced", "stepped", "feed.sock"))
@@ -268,13 +272,12 @@ def test_a_guest_that_was_stepped_hears_of_the_opposite_leap(plant, is_announced
         assert leap() == 0
         if is_announced_first:
             announced.touch()
-            wait_for(lambda: 1 in leaps(10), 20, "announcement")
+            wait_for(lambda: leaps(10) == {1}, 20, "announcement")
         stepped.touch()
         heard = leaps(200)  # These outlast the feed's answer to a step.
         announced.touch()
         wait_for(lambda: heard.update(latest := leaps(10)) or latest == {1}, 20, "announcement")
-    with the_bug():
-        assert 2 in heard
+    assert 2 in heard
 
 
 def test_the_feed_ends_with_the_daemon_although_the_guest_stays_synced(plant):

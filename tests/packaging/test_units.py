@@ -38,6 +38,7 @@ def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, t
                         ("cotime-guest", "/run/cotime/clock")):
         vm.sh(f"systemctl start {unit}; sleep 3")
         assert vm.show(unit, "NRestarts") == "0"
+        assert (vm.show("cotime-set-back.timer", "ActiveState") == "active") == (unit == "cotime-guest")
         inodes = vm.sh(f"ls -i {files}")
         # More crashes than systemd tolerates by default.
         for _ in range(6):

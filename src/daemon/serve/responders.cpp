@@ -47,6 +47,11 @@ Responders::Responders(const Options& options, int priority, const Reference& re
     });
   }
   place();
+  if (reference.settable()) return;
+  step_watch_.emplace([this] {
+    if (group_.standing.load().fine())
+      group_.system_clock.catch_step(group_.reference.now(), *this->port_table());
+  });
 }
 
 // Each must run to end.

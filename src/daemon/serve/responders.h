@@ -4,10 +4,12 @@
 #include <array>
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "daemon/serve/responder.h"
+#include "daemon/utc/step_watch.h"
 
 namespace cotime::host {
 
@@ -51,6 +53,7 @@ class Responders {
   std::vector<std::unique_ptr<Responder>> responders_;
   std::array<Progress, kResponders> progress_;
   std::vector<std::jthread> threads_;
+  std::optional<StepWatch> step_watch_;  // A reference that steps with the system clock has its own watch.
 };
 
 }  // namespace cotime::host

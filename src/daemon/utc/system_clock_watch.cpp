@@ -86,7 +86,13 @@ void SystemClockWatch::with_a_free_writer(Work work) {
 }
 
 void SystemClockWatch::keep(HostTime now, const PortTable& port_table) {
-  with_a_free_writer([&](TranslationWriter& writer) { writer.keep(now, port_table); });
+  kept_.store(now, std::memory_order_relaxed);
+  with_a_free_writer([&](TranslationWriter& writer) { writer.keep(now, port_table, kSamplePeriod / 2); });
+}
+
+void SystemClockWatch::catch_step(HostTime now, const PortTable& port_table) {
+  if (std::chrono::abs(now - kept_.load(std::memory_order_relaxed)) > records::kLongestUnwatched) return;
+  with_a_free_writer([&](TranslationWriter& writer) { writer.keep(now, port_table, {}); });
 }
 
 void SystemClockWatch::break_off(const PortTable& port_table) {

@@ -23,6 +23,10 @@ class SystemClockWatch {
   // One of the responders should call this every kSamplePeriod. It neither waits nor makes a system call.
   void keep(HostTime now, const PortTable& port_table);
 
+  // Takes a sample at once, if this process is the one that keeps the translations. Any thread may call it,
+  // but not while the reference has an alarm.
+  void catch_step(HostTime now, const PortTable& port_table);
+
   // Call this in place of keep() while the reference has an alarm.
   void break_off(const PortTable& port_table);
 
@@ -54,6 +58,7 @@ class SystemClockWatch {
 
   SharedWriterState writer_state_;
   std::vector<std::unique_ptr<Writer>> writers_;  // As many as there are responders.
+  std::atomic<HostTime> kept_{};                  // At the last call of keep().
   records::Translation logged_;
   TimeDaemon time_daemon_;
   std::optional<StatedRates>

@@ -93,8 +93,8 @@ std::optional<SystemClockSample> TranslationWriter::take_sample() const {
   return best;
 }
 
-void TranslationWriter::keep(HostTime now, const PortTable& port_table) {
-  if (!catch_up() || std::chrono::abs(now - state_.sampled) < kSamplePeriod / 2) return;
+void TranslationWriter::keep(HostTime now, const PortTable& port_table, Nanos apart) {
+  if (!catch_up() || std::chrono::abs(now - state_.sampled) < apart) return;
   state_.sampled = now;
   const auto seen = take_sample();
   SystemClockModel& model = state_.model;

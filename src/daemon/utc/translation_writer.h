@@ -51,7 +51,8 @@ class TranslationWriter {
   // `number` is from 0 to kResponders - 1.
   TranslationWriter(SharedWriterState& writer_state, std::size_t number, const WritersStart& start);
 
-  void keep(HostTime now, const PortTable& port_table);
+  // It does nothing if the last sample is nearer than `apart`.
+  void keep(HostTime now, const PortTable& port_table, Nanos apart);
   void break_off(const PortTable& port_table);
 
  private:

@@ -26,6 +26,9 @@ class KernelClock {
   // Since the last call. This shows steps that cancel too, but the kernel tells it a moment late.
   [[nodiscard]] virtual bool was_set();
 
+  // It is readable while was_set() would be true. -1 for a clock that cannot be set.
+  [[nodiscard]] int alarm() const { return alarm_ ? alarm_->descriptor() : -1; }
+
  private:
   clockid_t id_;
   std::optional<Timer> alarm_;  // Only for a clock that can be set.

@@ -10,6 +10,7 @@ target_include_directories(defective-translations PRIVATE ${PROJECT_SOURCE_DIR}/
 cotime_pytest(hosts live)
 cotime_pytest(cycles "live;long")
 cotime_pytest(standing live)
+cotime_pytest(steps "live;long")
 cotime_pytest(source "live;long")
 cotime_pytest(ptp4l "live;long" PROCESSORS 1)
 cotime_pytest(chronyd "live;long" PROCESSORS 1)

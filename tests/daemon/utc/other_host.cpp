@@ -4,10 +4,13 @@
 // PPM": that clock is then this line over the machine's CLOCK_MONOTONIC_RAW. With $OTHER_FREE, its system
 // clock follows nothing. With $OTHER_LEAP, it announces a leap second, but only while the file exists if
 // that is a path. $OTHER_MAXERROR names a file that holds the kernel's maximum error. $OTHER_UPSETS names one
-// that holds the words of Upsets. Any character device is then a PTP clock too.
+// that holds the words of Upsets. Any character device is then a PTP clock too. $OTHER_STEPS names a
+// pipe, which stands for the timer by which the kernel tells of a step.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <sys/timex.h>
 #include <unistd.h>
 
@@ -104,6 +107,17 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (line) now += line->offset_ns + static_cast<std::int64_t>(line->rate * static_cast<double>(now));
   *time = {now / kSecond + (clock == CLOCK_TAI ? kTaiOffset : 0), now % kSecond};
   return 0;
+}
+
+extern "C" int timerfd_create(clockid_t clock, int flags) noexcept {
+  const char* const steps = std::getenv("OTHER_STEPS");
+  if (clock == CLOCK_REALTIME && steps != nullptr) return ::open(steps, O_RDWR | O_NONBLOCK | O_CLOEXEC);
+  return static_cast<int>(::syscall(SYS_timerfd_create, clock, flags));
+}
+
+extern "C" int timerfd_settime(int timer, int flags, const itimerspec* time, itimerspec* old) noexcept {
+  if ((flags & TFD_TIMER_CANCEL_ON_SET) != 0 && std::getenv("OTHER_STEPS") != nullptr) return 0;
+  return static_cast<int>(::syscall(SYS_timerfd_settime, timer, flags, time, old));
 }
 
 extern "C" int adjtimex(timex* values) noexcept {

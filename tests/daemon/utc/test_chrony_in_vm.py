@@ -9,7 +9,6 @@ import time
 from collections import namedtuple
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import LIBRARIES, PREFIX, SOURCE, cotime, unpack, wait_for
 
 sys.path.append(str(SOURCE / "tests/packaging"))
@@ -94,7 +93,6 @@ def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, vm):
         check_within_a_microsecond([each for each in after if each.utc >= resumed + 3e9], "from 3 s after")
 
 
-@known_bug("fed-clock-stays-set-back")
 def test_a_system_clock_that_is_set_back_is_right_again_within_3_s(vm):
     def seconds_wrong_after(back):
         def has_recovered():
@@ -110,12 +108,13 @@ def test_a_system_clock_that_is_set_back_is_right_again_within_3_s(vm):
 
     assert seconds_wrong_after(20) < 3
     wrong_for = seconds_wrong_after(6)
-    assert wrong_for < 7 + 3, "it may stay wrong for the length of the step, which `date` makes up to 7 s"
+    assert wrong_for < 7 + 3, "with no timer, it is wrong for the length of the step, which is up to 7 s"
 
-    vm.sh("systemctl enable --now cotime-set-back.timer")
+    # This agent runs without its unit, so a stand-in wants the timer that the unit wants.
+    unit = (SOURCE / "packaging/systemd/cotime-guest.service").read_text()
+    [wants] = re.findall(r"^Wants=cotime-set-back.*", unit, re.MULTILINE)
+    vm.sh(f"printf '[Unit]\\n{wants}\\n' >/etc/systemd/system/fed.target; systemctl start fed.target")
     assert seconds_wrong_after(6) < 3
     chronyd = vm.show("chrony", "MainPID")
     vm.sh("sleep 1; date -s @$(($(date +%s) + 2)); sleep 2")
     assert vm.show("chrony", "MainPID") == chronyd, "chronyd was restarted for a step that it can undo"
-    with the_bug():
-        assert wrong_for < 3

@@ -88,6 +88,6 @@ def test_a_guest_that_was_stepped_on_the_day_still_leaps(plant, tmp_path, second
 def test_a_guest_forgets_the_leap_when_a_step_makes_its_host_forget_it(plant, tmp_path):
     vm, set_host = start_at_noon(plant, tmp_path, OTHER_LEAP=str(tmp_path / "leap"))
     (tmp_path / "leap").touch()
-    vm.sh("sleep 1")
+    vm.sh("sleep 5")  # The feed first makes chronyd announce the leap afresh, which takes the kernel 2 s.
     set_host(12)
     assert "leap second" not in messages_after_midnight(vm)
