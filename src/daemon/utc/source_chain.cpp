@@ -33,6 +33,23 @@ SourceQuality grandmaster_of(const PtpAnswer& ptp4l) {
           .clock_accuracy = static_cast<std::uint8_t>(ptp4l.clock_accuracy)};
 }
 
+// IEC 61850-9-2 has a publisher go on through a failover, for as long as its error fits. The clock then runs
+// at its servo's last rate, which is off by no more than that servo steers.
+std::optional<SourceQuality> held_over(SourceQuality last, Nanos since, double limit_ppm) {
+  constexpr Nanos kLongest = 8s;
+  constexpr double kNtpsDriftPpm = 15;  // What NTP allows a clock that is left alone.
+  const std::int64_t units =
+      last.held_over + (since + SourceQuality::kHoldoverUnit - 1ns) / SourceQuality::kHoldoverUnit;
+  const double error_ns =
+      last.unproved_error_ns + std::ceil(real(since) * (limit_ppm > 0 ? limit_ppm : kNtpsDriftPpm) / 1e6);
+  if (last.grandmaster == 0 || last.unproved_error_ns == 0 ||
+      units * SourceQuality::kHoldoverUnit > kLongest || error_ns > std::numeric_limits<std::uint32_t>::max())
+    return std::nullopt;
+  last.held_over = static_cast<std::uint8_t>(units);
+  last.unproved_error_ns = static_cast<std::uint32_t>(error_ns);
+  return last;
+}
+
 }  // namespace
 
 struct SourceJudge::Chain {
@@ -141,16 +158,26 @@ SourceAnswer SourceJudge::judge(const Links& links, Nanos now) {
 
 SourceWord SourceWord::at_boot() { return {.quality = {.flags = SourceQuality::kUnreached}}; }
 
-SourceWord SourceWord::after(const SourceAnswer& answer, HostTime now) const {
+SourceWord SourceWord::after(const SourceAnswer& answer, HostTime now, double limit_ppm) const {
   const bool is_fresh = source.heard <= now && now - source.heard <= TimeSource::kLasts;
   const bool is_awaited = answer.number == 0 || (answer.source.state == SourceState::kUnknown &&
                                                  answer.source.program != SourceProgram::kNone);
-  if (is_fresh && source.state != SourceState::kUnknown && (is_awaited || answer.source.heard < source.heard))
+  const bool is_failing_over =
+      answer.source.program == SourceProgram::kPtp4l &&
+      (answer.source.state == SourceState::kLost || (is_awaited && quality.held_over != 0));
+  if (is_fresh && is_failing_over) {
+    if (answer.source.heard <= source.heard) return *this;
+    const TimeSource lost{
+        .state = SourceState::kLost, .program = SourceProgram::kPtp4l, .heard = answer.source.heard};
+    if (const auto held = held_over(quality, lost.heard - source.heard, limit_ppm)) return {lost, *held};
+  } else if (is_fresh && source.state != SourceState::kUnknown &&
+             (is_awaited || answer.source.heard < source.heard)) {
     return *this;
+  }
 
   SourceWord next{answer.source, answer.quality};
   // Another process may have seen a worse offset.
-  if (is_fresh && answer.is_young && next.quality.unproved_error_ns != 0)
+  if (is_fresh && follows(source) && answer.is_young && next.quality.unproved_error_ns != 0)
     next.quality.unproved_error_ns = std::max(next.quality.unproved_error_ns, quality.unproved_error_ns);
   // The first steps are over for good once an answer has said so.
   next.quality.flags &= ~SourceQuality::kUnreached;

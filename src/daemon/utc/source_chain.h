@@ -68,7 +68,8 @@ struct SourceWord {
   [[nodiscard]] static SourceWord at_boot();
 
   // Evidence ends only by age or by newer evidence, whichever process has it. The answer's `heard` is set.
-  [[nodiscard]] SourceWord after(const SourceAnswer& answer, HostTime now) const;
+  // `limit_ppm` is the declared steering limit, or 0.
+  [[nodiscard]] SourceWord after(const SourceAnswer& answer, HostTime now, double limit_ppm = 0) const;
 
   // Whether the clock may still be far from its source, and be stepped to it.
   [[nodiscard]] bool awaits_first_steps() const;

@@ -125,7 +125,7 @@ void TranslationWriter::hear_source(HostTime now, const PortTable& port_table) {
     if (!has_inherited_) word = SourceWord::at_boot();
   }
   answer_ = writer_state_.hear_source(now).value_or(answer_);
-  word_ = word.after(answer_, now);
+  word_ = word.after(answer_, now, writer_state_.declared_ppm);
 }
 
 // Adds to the model's translation what the counter of dropouts and the time daemon say.

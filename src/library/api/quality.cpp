@@ -59,9 +59,10 @@ cotime_quality quality_of(const cotime_standing& standing, const records::Source
                          .accuracy_ns = COTIME_UNBOUNDED,
                          .unproved_error_ns = COTIME_UNBOUNDED};
   const cotime_source& source = standing.source;
-  if (source.state != COTIME_SOURCE_FOLLOWING) return quality;
+  const bool holds_over = source.state == COTIME_SOURCE_LOST && stated.held_over != 0;
+  if (source.state != COTIME_SOURCE_FOLLOWING && !holds_over) return quality;
   // The source has ptp4l's grandmaster even from a daemon of 0.7.0.
-  const bool from_ptp4l = source.program == COTIME_PROGRAM_PTP4L;
+  const bool from_ptp4l = source.program == COTIME_PROGRAM_PTP4L && !holds_over;
   quality.grandmaster = from_ptp4l ? source.id : stated.grandmaster;
   quality.clock_class = static_cast<std::int16_t>(from_ptp4l ? source.clock_class : stated.clock_class);
   if (quality.grandmaster != 0 && stated.clock_accuracy != 0) quality.clock_accuracy = stated.clock_accuracy;

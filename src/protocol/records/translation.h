@@ -97,11 +97,14 @@ struct SourceQuality {
   std::uint64_t grandmaster = 0;  // Also when chronyd stands between it and the clock. 0 if none is known.
   std::uint8_t clock_class = 0;
   std::uint8_t clock_accuracy = 0;  // IEEE 1588's code.
-  std::uint16_t flags = 0;
+  std::uint8_t flags = 0;
+  // If it is not 0, ptp4l has lost its grandmaster for so long, and the rest is what still holds of that one.
+  std::uint8_t held_over = 0;
   std::uint32_t unproved_error_ns = 0;  // Of the system clock against its source. 0 if there is no estimate.
 
-  static constexpr std::uint16_t kThroughChronyd = 1;  // It keeps the clock, perhaps as a copy of a card.
-  static constexpr std::uint16_t kUnreached = 2;  // The clock has not settled on its source since the boot.
+  static constexpr std::uint8_t kThroughChronyd = 1;  // It keeps the clock, perhaps as a copy of a card.
+  static constexpr std::uint8_t kUnreached = 2;  // The clock has not settled on its source since the boot.
+  static constexpr std::chrono::milliseconds kHoldoverUnit{50};
 };
 
 // The axes of a cell may be this far apart. So a host that knows itself to be farther off is not ready.

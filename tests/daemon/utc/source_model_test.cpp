@@ -91,15 +91,15 @@ class Host {
       if (runs(part) && now / kStep % 2 == part - kDaemon) ask(processes_[part - kDaemon]);
     }
     Process& serving = processes_[runs(kDaemon) ? 0 : 1];
-    word_ = word_.after(serving.answer, HostTime{now});
+    word_ = word_.after(serving.answer, HostTime{now}, 20);
     const records::Translation translation{.segment = {.until = HostTime{now}, .calendar = {37s}},
                                            .limit = records::SteeringLimit::kInForce,
-                                           .steering_limit_ppm = 10,
+                                           .steering_limit_ppm = 20,
                                            .standing = word_.standing(watch_.word(discipline(), kStep)),
                                            .source = word_.source,
                                            .quality = word_.quality};
     standing = clock::standing_at(translation, HostTime{now});
-    quality = clock::quality_of(standing, translation.quality, 0, kLimit.count());
+    quality = clock::quality_of(standing, translation.quality, 0, limit.count());
   }
 
   [[nodiscard]] bool is_healthy() const {
@@ -114,7 +114,8 @@ class Host {
 
   Nanos now = 1000s;
   Nanos system{};  // Ahead of the grandmaster.
-  Nanos swing{};   // Of ptp4l's servo.
+  Nanos limit = kLimit;
+  Nanos swing{};  // Of ptp4l's servo.
   cotime_standing standing{};
   cotime_quality quality{};
 
@@ -224,12 +225,13 @@ std::string name_of(const Layout& layout, const Fault& fault) {
                      fault.stalls ? "stalls" : "dies", real(fault.from) / 1e9, real(fault.length) / 1e9);
 }
 
-void check_claims(Host host) {
+void check_claims(Host host, Nanos limit = kLimit) {
+  host.limit = limit;
   Nanos fitted{};
   Nanos was_near{};
   while (host.now < kEnd) {
     host.step();
-    if (std::chrono::abs(host.system) <= kLimit) fitted = host.now;
+    if (std::chrono::abs(host.system) <= host.limit) fitted = host.now;
     if (std::chrono::abs(host.system - host.own_source()) <= records::kNearItsSource) was_near = host.now;
     if (host.now - fitted > 10s) ASSERT_NE(host.quality.smp_synch, COTIME_SMP_SYNCH_GLOBAL) << real(host.now);
     if (host.now - was_near > 10s && host.now % 1s == 0s) ASSERT_FALSE(host.is_healthy()) << real(host.now);
@@ -241,7 +243,7 @@ TEST(SourceModel, GlobalOrHealthyMeansThatTheTrueErrorFittedWithinTheLast10s) {
     for (const Fault& fault :
          faults_of({kGrandmaster, kServer, kPtp4l, kKeeper, kCardReading}, {20s, 1h}, kFaultAt)) {
       SCOPED_TRACE(name_of(layout, fault));
-      check_claims({layout, {fault}});
+      for (const Nanos limit : {kLimit, Nanos{50us}, Nanos{150us}}) check_claims({layout, {fault}}, limit);
       for (const Fault& own : faults_of({kDaemon, kDeputy}, {1s}, kFaultAt + 12s)) {
         SCOPED_TRACE(name_of(layout, own));
         check_claims({layout, {fault, own}});
@@ -271,6 +273,32 @@ TEST(SourceModel, NoSingleFaultOfCotimesChangesTheAnswer) {
       }
     }
   }
+}
+
+TEST(SourceModel, AFailoverStopsOnlyAPublisherWhoseErrorNoLongerFits) {
+  for (const Layout& layout : kLayouts) {
+    if (!layout.is_global || layout.only_measures) continue;
+    for (const Nanos limit : {kLimit, Nanos{300us}}) {
+      Host host(layout, {{kGrandmaster, kFaultAt, 9s}, {kDaemon, kFaultAt + 7s, 1s}});
+      host.limit = limit;
+      bool was_lost = false;
+      bool has_stopped = false;
+      while (host.now < kEnd) {
+        host.step();
+        was_lost |= host.standing.source.state == COTIME_SOURCE_LOST;
+        has_stopped |= host.now > kFaultAt && host.quality.smp_synch != COTIME_SMP_SYNCH_GLOBAL;
+      }
+      EXPECT_TRUE(was_lost) << layout.name;
+      EXPECT_EQ(has_stopped, limit == kLimit) << layout.name;
+    }
+  }
+}
+
+TEST(SourceModel, AHoldoverEndsAfter8sWhateverTheLimit) {
+  Host host(kLayouts[1], {{kGrandmaster, kFaultAt, 1h}});
+  host.limit = 1s;
+  while (host.now < kFaultAt + 6s + 8s + 1s) host.step();
+  EXPECT_EQ(host.quality.smp_synch, COTIME_SMP_SYNCH_NONE);
 }
 
 TEST(SourceModel, AnOffsetIsRememberedFor8sWhicheverProcessSawIt) {

@@ -128,6 +128,8 @@ def test_the_sampled_values_example_counts_from_the_top_of_each_second_of_tai(pl
     assert before < synchronized[0] < synchronized[-1] < after
     ptp4l.port = LISTENING
     host.wait_for_source("lost")
+    wait_for(lambda: "grandmaster" not in host.in_guest("press", "now")["host_clock"]["quality"], 20,
+             "end of the holdover")
     assert {synch for _, _, synch in publish()} == {0}
 
 
