@@ -28,5 +28,5 @@ for _ in range(int(sys.argv[3])):
     upsets[0] += 10**9
     os.write(pipe, bytes(8))
     while abs((now := offset())[0] - before - 10**9) > now[1] + 10**8:
-        os.sched_yield()
+        time.sleep(20e-6)
     print((time.perf_counter_ns() - stepped) // 1000)
