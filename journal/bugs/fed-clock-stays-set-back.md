@@ -35,8 +35,10 @@ The first would restart another package's service, under a name that differs bet
 | always | 0.66, 0.71, 0.87 | 2 | 1 |
 | if the agent finds the clock 1 ms behind | 1.63, 0.86, 0.71 | 1 | 0 |
 
-chronyd's own steps fire the timer too, so the second was kept. It ships beside chrony.conf, as cotime-set-back.timer, and the guide says when to enable it.
+chronyd's own steps fire the timer too, so the second was kept. 0.8.0 shipped it switched off, since a package should not restart another's service unasked.
 
-**A limit** without that timer. Only a restart or a step from outside ends chronyd's wait, and a package should do neither to another's service unasked. The timer also misses a second step that comes while it is checking the first.
+**Fix.** Setting up the feed is that request. So the agent's unit now wants the timer, whose service acts only if the feed finds the clock 1 ms behind. No link is left in /etc, so a return to 0.8.0 needs nothing.
 
-**Test.** `test_a_system_clock_that_is_set_back_is_right_again_within_3_s`, in tests/daemon/utc/test_chrony_in_vm.py, is expected to fail. Its control is a step of 20 s. It also requires that the timer cures it, and leaves chronyd alone after a step forwards.
+**Cost.** Each step of any guest's system clock runs `cotime status` once. The timer misses a second step that comes while it is checking the first, and knows chronyd only as `chrony.service`.
+
+**Test.** `test_a_system_clock_that_is_set_back_is_right_again_within_3_s`, in tests/daemon/utc/test_chrony_in_vm.py, also requires that the timer leaves chronyd alone after a step forwards. tests/packaging/test_units.py sees the packaged agent start it.

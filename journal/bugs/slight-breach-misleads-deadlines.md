@@ -8,6 +8,8 @@
 
 **Why it is open.** Until then the looks also fit a clock that has kept its limit, and the time grows without end as the excess shrinks.
 
+**What shortened it.** The daemon now also [reads the kernel's own rate](gradual-breach-goes-unseen.md), every 0.25 s. That ends the time at 0.25 s for chronyd and linuxptp. Reading it with each sample would put a system call that takes a lock into a timing thread.
+
 **The attempt.** experiments/slight_breach widens a deadline's bound by the largest change of rate that the looks of the last 20 ms could hide. The test then passes, but every deadline pays for it, on a host that keeps its limit:
 
 | ahead | 25 ms | 70 ms | 200 ms | 700 ms |

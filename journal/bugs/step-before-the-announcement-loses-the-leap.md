@@ -8,6 +8,8 @@ A host that follows PTP hears of a leap at most 12 hours ahead. So any pause, re
 
 **Cause.** `leapsectz` makes the guest's chronyd raise the kernel's flag without waiting for the host. A step then makes Linux forget the leap, until the flag is lowered and raised again. The feed brings that about by announcing the opposite leap, but only in the 1.5 s after the step, and only if the host has announced a leap by then. A later announcement changes nothing, since the flag is up already.
 
-**Not tried.** `leap_to_announce`, in src/agent/chrony_feed.cpp, could also begin a reversal when it first hears of a leap.
+**Fix.** The feed also announces the opposite leap when it first hears of one.
 
-**Test.** `test_a_guest_that_was_stepped_hears_of_the_opposite_leap`, in tests/agent/test_chrony.py, is expected to fail when the step comes first. It checks the feed's samples, since noise could step an emulated guest once more and so hide the bug.
+**Cost.** The kernel takes up to 2 s more to arm the leap again. If the host is stepped within those 3.5 s, it forgets its leap while the guest arms one.
+
+**Test.** `test_a_guest_that_was_stepped_hears_of_the_opposite_leap`, in tests/agent/test_chrony.py. It checks the feed's samples, since noise could step an emulated guest once more and so hide the bug.

@@ -2,12 +2,21 @@
 
 import json
 import re
+import sys
 import time
 
 import pytest
 from mock_ptp4l import LISTENING, SLAVE, Ptp4l
 from rig import LIBRARIES, PREFIX, SOURCE, run, unpack, wait_for
 from time_daemons import Site, send_sample
+
+TWO_ASKERS = """
+import socket
+line, askers = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM), set()
+line.bind("/run/chrony/chronyd.sock")
+while len(askers) < 2:
+    askers.add(line.recvfrom(256)[1])
+"""
 
 
 @pytest.mark.parametrize("ahead_s", [0.05, -0.05])
@@ -49,6 +58,15 @@ def test_a_chronyd_with_no_command_port_is_asked_at_its_socket(hardened):
     assert clock["quality"].keys() == {"unproved_error_ns"}, "a stratum is no grandmaster's class"
     assert 49_000_000 <= clock["quality"]["unproved_error_ns"] < 10**9, "it has half of the delay"
     assert site.wait_for("lost")["program"] == "chronyd"
+
+
+def test_two_processes_ask_chronyds_socket_from_paths_of_their_own(plant):
+    site = Site(plant)
+    run(*site.inside, "mkdir", "/run/chrony")
+    askers = plant.start(*site.inside, "timeout", 40, sys.executable, "-c", TWO_ASKERS)
+    site.daemon()
+    site.daemon("--standby")
+    assert askers.wait() == 0
 
 
 def test_a_chronyd_that_cannot_be_asked_is_a_warning_that_names_cmdport_until_its_deputy_runs(hardened):
