@@ -121,6 +121,7 @@ A decision that no longer describes the product opens with a notice that links t
 - [A cycle on UTC or TAI keeps to the host's line](cycle-on-utc.md)
 - [Asking the time daemon what it follows](time-source.md)
 - [The grandmaster's quality](grandmaster-quality.md)
+- [Judging the source from the system clock outwards](source-chain.md)
 - [A system clock that is back within 3 s](chrony.md) (*superseded in part*)
 
 ### Virtual machines

@@ -312,34 +312,50 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | bug | state |
 |---|---|
 | [A leap second that the kernel applies over 7.8 ms late can leave a gap in TAI](late-leap-leaves-a-gap-in-tai.md) | **open** |
-| [A fed system clock that is set back stays wrong for as long](fed-clock-stays-set-back.md) | **open** |
 | [A kernel timestamp from between two steps can get a false bound](bridge-cannot-see-between-steps.md) | **proved limit** |
 | [After a step ahead and its correction, a bridge gives no bound for the length of the step](bridge-doubts-skipped-times.md) | **proved limit** |
 | [A fed guest's system clock does not always leap with its host's](fed-guest-leaps-apart-from-its-host.md) | **open** |
-| [A fed guest that is stepped before its host announces a leap second misses that leap](step-before-the-announcement-loses-the-leap.md) | **open** |
 | [After a slight breach of the steering limit, a far deadline is wrong for over 20 ms](slight-breach-misleads-deadlines.md) | **open** |
 | [Through chrony, the guest's system clock is over 1 µs off when the host starts or ends a slew](system-clock-lags-a-slew-of-the-host.md) | **proved limit** |
 | [Translations are wrong for up to 20 ms after the host's system clock steps](translation-lags-a-step.md) | **open** |
 | [A ptp4l that is a transparent clock passed our questions on, and is called silent](transparent-clock-cannot-be-asked.md) | **proved limit** |
+| [The manual's steering limit of 1 ppm was too low for phc2sys](advised-limit-is-too-low-for-phc2sys.md) | fixed |
+| [A host that had just booted trusted a TAI that was 0.2 s from its cell](booting-host-trusts-a-far-tai.md) | fixed |
 | [After a step back, a bridge gave no bound for the length of the step](bridge-is-blind-after-a-step-back.md) | fixed |
 | [After a step on a leap day, deadlines beyond midnight were 1 s late](cancelled-leap-moves-deadlines.md) | fixed |
 | [A leap second that the kernel has cancelled is applied all the same](cancelled-leap-second-is-applied.md) | fixed |
+| [`doctor --cell` passed a host whose TAI was never SYNCED](cell-doctor-passes-a-wide-limit.md) | fixed |
+| [`doctor --cell` passed a harsh chronyd beside ptp4l](cell-doctor-skips-chronyds-settings.md) | fixed |
+| [`doctor --cell` passed hosts that were 300 ms apart, or whose chronyd was dead](cell-is-healthy-with-hosts-apart.md) | fixed |
 | [chronyd once got no sample for 20 s](chrony-once-got-no-sample.md) | closed, with no cause found |
+| [`smp_synch` stayed GLOBAL beside a chronyd that had died, or that followed something else](chronyd-beside-ptp4l-is-not-asked.md) | fixed |
+| [A server that chronyd combined with PTP pulled the host away, and the estimate did not show it](combined-server-is-left-out.md) | fixed |
+| [A chronyd that copied a card with no grandmaster stayed `synchronized`](copied-card-stays-synchronized.md) | fixed |
 | [A daemon that was started by hand did not see a lost grandmaster](daemon-by-hand-asks-nobody.md) | fixed |
 | [A deadline beyond a leap second that is yet to be announced is a second wrong](deadline-beyond-an-unannounced-leap.md) | fixed |
 | [A deadline from UTC was SYNCED in a private epoch](deadline-is-synced-in-a-private-epoch.md) | fixed |
 | [The deputy cannot read settings that only the group `cotime` may](deputy-cannot-read-the-settings.md) | fixed |
+| [The example publisher marked its frames as synchronized with no grandmaster](example-is-synchronized-with-no-source.md) | fixed |
+| [A failover between two sound grandmasters took `smp_synch` to 0 for seconds](failover-stops-a-publisher.md) | fixed |
+| [A fed system clock that is set back stays wrong for as long](fed-clock-stays-set-back.md) | fixed |
+| [A breach of the steering limit went unseen for 16 s](gradual-breach-goes-unseen.md) | fixed |
 | [The manual's advice on `maxslewrate` broke the steering limit](maxslewrate-advice-breaks-the-limit.md) | fixed |
 | [In an array, a near deadline gives a distant one its bound back](near-deadline-lends-its-bound.md) | fixed |
+| [A chronyd with `opencommands` was `bad_reply` for good](opencommands-hides-chronyd.md) | fixed |
+| [Beside ptp4l, a precise chronyd made `synchronized` and `smp_synch` flap](precise-chronyd-flaps-beside-ptp4l.md) | fixed |
 | [A ptp4l that got no path delay passed for following](ptp4l-with-no-delay-passes-for-following.md) | fixed |
 | [Readings still get the wrong UTC after the reference is set back, if the page does not know how far it had got](reference-set-back-is-forgotten.md) | fixed |
 | [A restart in a day's last second stopped every cycle on TAI](restart-before-midnight-stops-cycles.md) | fixed |
+| [A restart or a stall of the daemon took `smp_synch` to 0 beside a sound grandmaster](restart-blanks-the-quality.md) | fixed |
+| [A restart of the daemon forgot the source's worst offset of the last 8 s](restart-forgets-the-worst-offset.md) | fixed |
 | [After a restart of the daemon in a leap second, `cotime_from_utc` is a second off](restart-in-a-leap-second.md) | fixed |
 | [A sound grandmaster with a slow Sync was called lost after a restart of the daemon](slow-master-is-lost-after-a-restart.md) | fixed |
 | [A small step or slew while the daemon is down leaves UTC SYNCED and wrong for good](small-step-in-an-outage-stays-wrong.md) | fixed |
+| [The daemon and its standby took each other's replies from chronyd](standby-takes-the-daemons-replies.md) | fixed |
 | [The host's standing gave `steering_limit_ppm` as 0](standing-gives-a-limit-of-0.md) | fixed |
 | [The host's standing is dated by a clock that has no bound](standing-is-dated-by-a-clock-without-a-bound.md) | fixed |
 | [The host's standing was shown as fresh when nothing backed it](standing-outlives-its-evidence.md) | fixed |
+| [A fed guest that is stepped before its host announces a leap second misses that leap](step-before-the-announcement-loses-the-leap.md) | fixed |
 | [A step that passes for steering leaves UTC wrong for good](step-passes-for-steering.md) | fixed |
 | [A step of the system clock is not counted under an alarm](step-under-an-alarm-is-not-counted.md) | fixed |
 | [Two steps that cancel while the daemon is stalled leave UTC wrong for good](steps-that-cancel-in-a-stall.md) | fixed |
