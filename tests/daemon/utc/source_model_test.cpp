@@ -233,8 +233,12 @@ void check_claims(Host host, Nanos limit = kLimit) {
     host.step();
     if (std::chrono::abs(host.system) <= host.limit) fitted = host.now;
     if (std::chrono::abs(host.system - host.own_source()) <= records::kNearItsSource) was_near = host.now;
-    if (host.now - fitted > 10s) ASSERT_NE(host.quality.smp_synch, COTIME_SMP_SYNCH_GLOBAL) << real(host.now);
-    if (host.now - was_near > 10s && host.now % 1s == 0s) ASSERT_FALSE(host.is_healthy()) << real(host.now);
+    if (host.now - fitted > 10s) {
+      ASSERT_NE(host.quality.smp_synch, COTIME_SMP_SYNCH_GLOBAL) << real(host.now);
+    }
+    if (host.now - was_near > 10s && host.now % 1s == 0s) {
+      ASSERT_FALSE(host.is_healthy()) << real(host.now);
+    }
   }
 }
 
@@ -308,8 +312,9 @@ TEST(SourceModel, AnOffsetIsRememberedFor8sWhicheverProcessSawIt) {
       while (host.now < swings_at + 20s) {
         host.swing = host.now >= swings_at && host.now < swings_at + 1s ? 5us : 0us;
         host.step();
-        if (host.now > swings_at + 1s && host.now < swings_at + 8s)
+        if (host.now > swings_at + 1s && host.now < swings_at + 8s) {
           ASSERT_GT(host.quality.unproved_error_ns, 5000) << name_of(kLayouts[1], fault);
+        }
       }
       EXPECT_EQ(host.quality.smp_synch, COTIME_SMP_SYNCH_GLOBAL);
     }
@@ -322,8 +327,12 @@ TEST(SourceModel, ACopyOfACardThatFollowsNothingIsNotSynchronized) {
     Host host(layout, {{kGrandmaster, kFaultAt, 1h}, {kDaemon, kFaultAt + 20s, 1s}});
     while (host.now < kEnd) {
       host.step();
-      if (host.now == kFaultAt) ASSERT_EQ(host.standing.synchronized, 1) << layout.name;
-      if (host.now > kFaultAt + 10s) ASSERT_EQ(host.standing.synchronized, 0) << layout.name;
+      if (host.now == kFaultAt) {
+        ASSERT_EQ(host.standing.synchronized, 1) << layout.name;
+      }
+      if (host.now > kFaultAt + 10s) {
+        ASSERT_EQ(host.standing.synchronized, 0) << layout.name;
+      }
     }
   }
 }
