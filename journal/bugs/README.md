@@ -864,6 +864,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [With 512 guests, the simulator's kills and power cuts land late](simulator-kills-a-crowd-late.md) | **open** |
 | [The independent check blames a wait that a pause stopped before its first reading](audit-blames-a-wait-that-a-pause-forestalled.md) | fixed |
 | [Both checkers passed a lead of any size in two cases, and a known miss counted as held](checkers-leave-a-lead-uncapped.md) | fixed |
 | [The simulator did not compare private epochs, and the audit misnamed a fall](checkers-miss-private-epochs.md) | fixed |
