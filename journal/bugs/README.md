@@ -82,6 +82,9 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A bound that was withdrawn before any exchange is never checked](withdrawn-bound-is-never-checked.md) | fixed |
 | [A young clock overshot while most of its exchanges stalled](young-clock-overshoots-in-stalls.md) | fixed |
 | [A young frequency can carry a clock past its first step](young-frequency-outruns-the-first-step.md) | fixed |
+| [A wrong stated rate could leave SYNCED readings 2 ms wrong](wrong-stated-rate-reaches-2-ms.md) | fixed |
+| [At a stated rate, a guest stopped renewing its margin, and dropped out 30 s later](margin-is-never-renewed.md) | fixed |
+| [An asymmetry whose delay has ended carries the clock past the truth](stale-asymmetry-overshoots.md) | **open** |
 
 ## Order across jumps and markers
 
@@ -91,7 +94,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A counter that goes back with no dated marker puts handles out of order](jump-back-without-a-date.md) | **proved limit** |
 | [Any member can stop the guest's clock, or set it far ahead](member-can-move-the-clock.md) | **proved limit** |
 | [After a marker with no usable date, a member reads below an observer](member-reads-below-an-observer.md) | **open** |
-| [A move shields stamps from a step that nothing had shown](move-shields-stamps-from-a-step.md) | **open** |
+| [A move shields stamps from a step that nothing had shown](move-shields-stamps-from-a-step.md) | fixed |
 | [After a leap with no dated marker, SYNCED takes twice the leap](undated-leap-takes-twice-its-length.md) | **proved limit** |
 | [With the reference `tai`, each alarm puts the clock another second ahead at the next marker](alarms-pile-up-a-lead.md) | fixed |
 | [An old copy of the region, from another timescale, turns its age into a lead](copied-region-of-another-timescale-leaves-a-lead.md) | fixed |
@@ -218,6 +221,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [An upgrade in an outage brings back a consent that 0.4.0 has used](upgrade-keeps-a-spent-consent.md) | fixed |
 | [A consent that was used is given again at the next launch](used-consent-reaches-the-next-launch.md) | fixed |
 | [After going back to 0.4.0's agent, the host's command leaves a used consent standing](way-back-keeps-a-spent-consent.md) | fixed |
+| [After a move, a counter that went back brought the ended epoch back](ended-epoch-is-named-again.md) | fixed |
 
 ## Scheduling, crowds and real-time neighbours
 
@@ -525,6 +529,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [After a host's upgrade, a failed save can still replace the acknowledged record](upgraded-daemon-never-gets-the-date.md) | fixed |
 | [The watchdog kills an agent that stops beside a hung state disk](watchdog-kills-a-stop-beside-a-hung-disk.md) | fixed |
 | [A whole backup of the calibration is set aside as damaged, and its records are dropped](whole-backup-set-aside.md) | fixed |
+| [At a stated rate a saved asymmetry went unused, though `started_from` named it](saved-asymmetry-comes-too-late.md) | fixed |
+| [With no machine id, a new host name lost the calibration](calibration-hangs-on-the-host-name.md) | fixed |
 
 ## Event logs and the audit
 

@@ -4,8 +4,8 @@
 
 **How it shows.** The page, `PATH.last`, the region and the state folder are all deleted while no agent runs. The next agent starts the boot's first epoch again. A new handle may then read below what an old one read under that id. In 0.4.0 the old handle fell too, by up to 31 s.
 
-**It needs no loss of the state folder just after a boot,** while `last-page` has yet to be written. In five starts with no state folder, the clock was SYNCED after 0.03 to 0.05 s, and the note came after 1.82 to 1.84 s. In five with an empty folder, both came after 0.04 to 0.06 s.
-By the code, the calibration store makes the folder, the first attempt to write the note comes before that, and the agent tries again only at a later look, every 0.9 s. Making the folder sooner would narrow this case, and was not tried. No test has it.
+**It needed no loss of the state folder just after a boot,** while `last-page` had yet to be written. In five starts with no state folder, the clock was SYNCED after 0.03 to 0.05 s, and the note came after 1.82 to 1.84 s. In five with an empty folder, both came after 0.04 to 0.06 s.
+By the code, the calibration store makes the folder, the first attempt to write the note comes before that, and the agent tries again only at a later look, every 0.9 s. The first note now makes the folder itself, which `Order.TheBootIsNotedAtOnceThoughTheStateFolderDoesNotExistYet` shows.
 
 **Cause, and why it stays open.** The agent sees just what it sees at a boot. At a boot it must use the timescale's own id, since the guests of one host compare times by it. A random id would end that for every guest.
 

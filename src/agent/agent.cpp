@@ -19,7 +19,6 @@
 #include "common/base/errors.h"
 #include "common/control/control.h"
 #include "common/platform/lost_pages.h"
-#include "common/platform/machine.h"
 #include "common/platform/memory_lock.h"
 #include "common/platform/scheduling.h"
 #include "common/platform/stable_counter.h"
@@ -164,6 +163,7 @@ class Agent {
                  .inherited = loop_.inherited(),
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
                  .is_adopting = [this] { return loop_.is_adopting(); },
+                 .has_used_calibration = [this] { return loop_.has_used_calibration(); },
                  .boot = writer_.boot(),
                  .recall = [this](const sync::FailureRecord& noted) { loop_.recall(noted); },
                  .counter = [this] { return writer_.counter_now(); }},
@@ -326,7 +326,6 @@ void run_agent(Options options, rescue::Pulses& pulses) {
   const platform::StopSignal stop;
   platform::survive_lost_pages();
   platform::require_stable_counter();
-  if (options.identity.empty()) options.identity = platform::machine_id();
   rescue::Rescuer rescuer(pulses, options.rescue_priority);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
   const auto agent = despite_lost_files([&] { return std::make_unique<Agent>(options, faults, pulses); });

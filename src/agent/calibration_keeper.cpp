@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "agent/calibration_policy.h"
+#include "agent/identity.h"
 #include "common/base/kernel_clocks.h"
 #include "common/base/random.h"
 #include "common/base/shortfalls.h"
@@ -33,7 +34,7 @@ constexpr auto kEvidenceWait = 3s;    // As long as a guest may take to be SYNCE
 constexpr auto kMoreRounds = 250ms;   // Dozens, for a guest that is not yet SYNCED.
 constexpr auto kPatience = 40s;       // For a whole command, with both disks slow.
 constexpr auto kBusyPoll = 10ms;      // Of the mailbox, while a command waits.
-constexpr auto kStartingPoll = 50ms;  // For a starting guess, which is of no use once the guest is SYNCED.
+constexpr auto kStartingPoll = 50ms;  // For a starting guess, which is soon of no use.
 constexpr auto kQuietCheck = 2500ms;  // Of files that have not changed lately.
 constexpr std::size_t kKeptNotes = 8;
 
@@ -44,12 +45,17 @@ store::Date date_in(const transport::GuestRegion& region) {
       translation ? translation->segment.until.time_since_epoch() + translation->segment.offset : utc_now());
 }
 
+std::uint64_t identity_by(const Options& options) {
+  return transport::identity_of(options.identity.empty() ? default_identity(options.state)
+                                                         : options.identity);
+}
+
 // Three kinds of thread meet here under one mutex: the shared service thread, this service's own, and one for
 // each command. None of them holds it while it waits for the disk.
 class CalibrationKeeper final : public Service {
  public:
   explicit CalibrationKeeper(const ServiceContext& context)
-      : context_(context), reconciler_(transport::identity_of(context.options.identity), random_word()) {
+      : context_(context), reconciler_(identity_by(context.options), random_word()) {
     context.commands.by_name["calibration.save"] = {[this](const json&) { return save(); }};
     context.commands.by_name["calibration.show"] = {[this](const json&) { return show(); },
                                                     control::Allow::kAnyone};
@@ -330,7 +336,7 @@ class CalibrationKeeper final : public Service {
             {"guest_copy", unless_hung(reconciler_.own_copy(), own_shortfalls)},
             {"host_copy", silent_since(host_heard_) ? "unreachable"
                                                     : unless_hung(reconciler_.host_copy(), host_shortfalls)},
-            {"started_from", adopted_version_},
+            {"started_from", context_.has_used_calibration() ? adopted_version_ : 0},
             {"notes", notes_}};
   }
 

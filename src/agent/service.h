@@ -60,6 +60,8 @@ struct ServiceContext {
   std::function<void(const Calibration&)> adopt;
   // True until report() reflects the last calibration that was adopted.
   std::function<bool()> is_adopting = [] { return false; };
+  // False if that one came too late to be of use.
+  std::function<bool()> has_used_calibration = [] { return true; };
   std::uint64_t boot = 0;  // Names this boot of this guest.
   // Hands the timing thread what an earlier agent had seen fail.
   std::function<void(const sync::FailureRecord&)> recall = [](const sync::FailureRecord&) {};

@@ -148,7 +148,7 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   // Not before this round has read the host's timescale, since a new one would void the calibration.
   if (const NumberedCalibration& offer = offered_.value();
       std::exchange(offer_adopted_, offer.number) != offer.number)
-    machine_.synchronizer().adopt(offer.calibration);
+    offer_was_used_ = machine_.synchronizer().adopt(offer.calibration);
   const bool found = disrupted();
   // The round's samples may be from beyond a marker too, and there is no page to publish on.
   if (!writer_.has_checked())

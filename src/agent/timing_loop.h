@@ -45,6 +45,8 @@ class TimingLoop {
   // True from adopt() until the report shows what became of that calibration. Only the thread that calls
   // adopt() may ask.
   [[nodiscard]] bool is_adopting() const { return offer_reported_.load() != offers_; }
+  // False if the last one that the timing thread took came too late to be of use.
+  [[nodiscard]] bool has_used_calibration() const { return offer_was_used_.load(); }
   // The counter is not trusted again until a poll that begins after this.
   void request_poll() { ++poll_requests_; }
   template <class Poll>
@@ -150,6 +152,7 @@ class TimingLoop {
   transport::Checksummed<NumberedCalibration> offer_{};
   std::uint64_t offers_ = 0;
   std::atomic<std::uint64_t> offer_reported_ = 0;
+  std::atomic<bool> offer_was_used_ = true;
   transport::Checksummed<OwnCounter> own_counter_{};
   std::atomic<std::uint64_t> poll_requests_ = 0;
   transport::Checksummed<sync::FailureRecord> noted_{};

@@ -134,7 +134,7 @@ BoundChecker::Finding BoundChecker::decide(const TermsChange& change) {
       change.cause == Disruption::kMarker && !before.is_bounded() && change.before.markers.signal.blind();
   const BoundEffect effect = unjudged ? BoundEffect::kUnknowable : effect_in(change);
   if (effect == BoundEffect::kHarmless && change.cause == Disruption::kMarker) {
-    leave_to_the_daemon(change.before);
+    leave_to_the_daemon();
   } else if (effect == BoundEffect::kHarmless || change.cause == Disruption::kMarker) {
     open_ = false;
   }
@@ -151,12 +151,11 @@ BoundChecker::Finding BoundChecker::decide(const TermsChange& change) {
 }
 
 // A guest that has moved is answered by a daemon that knows nothing of the old reference. That must do,
-// unless the old one can be set and its daemon had already left a round unconfirmed. Timescale 0 stands for
-// any.
-void BoundChecker::leave_to_the_daemon(const Terms& before) {
+// unless the old one can be set, and so may have stepped. Timescale 0 stands for any.
+void BoundChecker::leave_to_the_daemon() {
   Leg& last = question_.last;
   last.model = unbounded(last.model);
-  if (last.steady == 1 || before.generation <= question_.since + 1) last.timescale = 0;
+  if (last.steady == 1) last.timescale = 0;
 }
 
 // Nobody knows whether an alarm's cause came before the marker, so no stretch is called wrong.

@@ -106,7 +106,7 @@ class BoundChecker {
   [[nodiscard]] Finding decide(const TermsChange& change);
   // From a marker on, only the daemon's word on the reference can refute the bounds in question.
   [[nodiscard]] bool awaits_the_daemon() const { return open_ && !question_.last.is_bounded(); }
-  void leave_to_the_daemon(const Terms& before);
+  void leave_to_the_daemon();
   [[nodiscard]] Finding decide_by_the_daemon(const TermsChange& change);
   // False if `next` excludes the bound in question. It closes the question if it confirms that.
   [[nodiscard]] bool fits(const Leg& next);

@@ -80,6 +80,16 @@ Outcome outcome_of(const ClockSnapshot& seen, Mark mark, HostTime last, bool mem
   return {reading, mark, false, disrupted, !member && terms.leg_at(seen.view.counter).adrift};
 }
 
+// A clock that stands has not taken its time from the counter, which may have gone back over a step ahead.
+std::uint64_t epoch_of(const Outcome& outcome, const ClockSnapshot& seen) {
+  const Terms& terms = seen.terms;
+  const auto is_past_a_step = [&] {
+    const HostTime start = held_time(terms.next.model, terms.from);
+    return held_time(terms.last.model, terms.from) < start && start <= outcome.reading.time;
+  };
+  return (outcome.stands && is_past_a_step() ? terms.next : terms.leg_at(seen.view.counter)).model.epoch;
+}
+
 // As under a void region, the clock runs on. But nobody else need have found that.
 Outcome doubted_if(bool doubts, const Outcome& outcome) {
   if (!doubts) return outcome;
@@ -225,7 +235,7 @@ void HandleState::read_carefully(const Shared& shared, Careful& result, bool dou
     if (!result.lost &&
         !count(counted, terms.disruptions, least, outcome.disrupted, outcome.alone, disruptions))
       continue;
-    const std::uint64_t guests_epoch = terms.leg_at(result.seen.view.counter).model.epoch;
+    const std::uint64_t guests_epoch = epoch_of(outcome, result.seen);
     lift(outcome.reading,
          outcome.reading.time + lag_behind(trace_of(outcome.reading.time, guests_epoch), given));
     const auto [time, error, status] = outcome.reading;

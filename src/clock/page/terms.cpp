@@ -32,7 +32,11 @@ bool awaits_first_date(const Terms& terms, const View& view) {
 HostTime above_date(const Terms& terms, const Leg& leg, const View& view, HostTime by_counter) {
   if (!is_marked(terms, view)) return kNoTime;
   if (awaits_first_date(terms, view)) return by_counter;
-  return std::max(on(leg.timescale, view.marked), on(leg.timescale, view.marked_before)) + kSyncedLimit;
+  const auto latest_on = [&view](std::uint64_t timescale) {
+    return std::max(on(timescale, view.marked), on(timescale, view.marked_before));
+  };
+  // The counter may have gone back to before the bend.
+  return std::max(latest_on(leg.timescale), latest_on(terms.next.timescale)) + kSyncedLimit;
 }
 
 // A clock that has come to the end of its range stands there. A disruption would spoil the evidence for a

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <sstream>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/platform/file_facts.h"
@@ -51,6 +52,13 @@ void add(const fs::path& file, std::uint64_t number) {
   platform::write_in_held_folder(file, note);
 }
 
+// The calibration store takes a folder that is there for one that has been flushed.
+void make_folder_for(const fs::path& file) {
+  platform::create_folders(fs::absolute(file).parent_path(), [](const fs::path& parent) {
+    ::fsync(platform::Descriptor::open(parent, O_RDONLY | O_DIRECTORY).get());
+  });
+}
+
 // 0 if the kernel would have to ask the disk. It costs a tenth of a detached look.
 std::uint64_t cached_imprint(const fs::path& path) {
   const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
@@ -79,7 +87,6 @@ std::optional<bool> DiskNote::answer() {
   return file_.empty() ? false : answer_;
 }
 
-// The calibration store makes the folder.
 void DiskNote::keep(std::uint64_t number) {
   if (file_.empty() || copy_.is_busy() || (copy_.stored == number && steady_clock::now() < overdue_)) return;
   // Two changes in one tick of the kernel's can leave one imprint, so it must have stood through two
@@ -87,9 +94,14 @@ void DiskNote::keep(std::uint64_t number) {
   const std::uint64_t imprint = cached_imprint(file_);
   if (copy_.stored == number && imprint != 0 && imprints_ == std::array{imprint, imprint}) return;
   imprints_ = {imprints_[1], imprint};
-  overdue_ = steady_clock::now() + kDiskPatience;
+  // The first note cannot wait for the calibration store to make the folder.
+  const bool first =
+      std::exchange(overdue_, steady_clock::now() + kDiskPatience) == steady_clock::time_point{};
   copy_.stored.reset();
-  copy_.keep(number, [file = file_, line = number + signature_] { add(file, line); });
+  copy_.keep(number, [file = file_, line = number + signature_, first] {
+    if (first) make_folder_for(file);
+    add(file, line);
+  });
 }
 
 }  // namespace cotime::clock

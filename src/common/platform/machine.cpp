@@ -20,7 +20,7 @@ std::string machine_id(const std::filesystem::path& root) {
   if (auto id = first_word_of(root / "etc/machine-id"); !id.empty() && id != "uninitialized") return id;
   utsname names{};
   if (::uname(&names) != 0) throw_errno("there is no machine id, and the host name cannot be read");
-  return std::string{"hostname:"} + names.nodename;
+  return std::string{kHostNamePrefix} + names.nodename;
 }
 
 std::string boot_id(const std::filesystem::path& root) {

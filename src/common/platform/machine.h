@@ -3,8 +3,11 @@
 
 #include <filesystem>
 #include <string>
+#include <string_view>
 
 namespace cotime::platform {
+
+constexpr std::string_view kHostNamePrefix = "hostname:";
 
 // The machine id under `root`. Containers often have none, and are then named by their host name. That is
 // safe, since an identity only decides which stored calibration is tried first, and never grants SYNCED.

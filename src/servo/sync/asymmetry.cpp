@@ -93,7 +93,9 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
 
   // A fall of the round trip takes the asymmetry with it, unless the estimate shows that both directions
   // fell. The filter can show that only of an abrupt fall, such as a move to a nearer core.
-  const bool shown = measurement.by_line || level_before - level_ > 2 * least + doubt;
+  // A fresh estimate was drawn with the value, and shows nothing.
+  const bool shown = blocks_on_estimate_ >= kSettledBlocks &&
+                     (measurement.by_line || level_before - level_ > 2 * least + doubt);
   double remaining = shown ? std::min(std::abs(value_), std::abs(seen)) : 0;
   if (blocks_ < kSettledBlocks) {
     remaining = std::abs(value_);

@@ -15,6 +15,10 @@ constexpr Nanos kStraggler = std::chrono::milliseconds{10};
 // wrong one can then have taken the clock only half of the limit outside its bound. Two good rounds do that.
 constexpr double kCheckedFrequency = real(kSyncedLimit) / 2 / real(kDefaultPeriod);
 
+// If exchanges then stop, the margin ends before a wrong one can have taken the clock this far. That is under
+// the 100 us that a plant can bear.
+constexpr Nanos kMostFromAWrongRate = std::chrono::microseconds{80};
+
 Envelope without_wander(const Envelope& envelope) { return {envelope.max_ppm, 0, 0}; }
 
 double distance(const Interval& one, const Interval& other) { return -one.intersect(other).width(); }
@@ -61,9 +65,18 @@ std::optional<Interval> Evidence::stated_frequency() const {
 }
 
 bool Evidence::uses_stated_rate() const {
-  if (!on_line() || !stated_frequency()) return false;
+  return on_line() && stated_frequency() && room_for_a_wrong_rate() <= kCheckedFrequency;
+}
+
+double Evidence::room_for_a_wrong_rate() const {
   const Interval& measured = measured_frequency();
-  return std::max(stated_.low - measured.low, measured.high - stated_.high) <= kCheckedFrequency;
+  return std::max(stated_.low - measured.low, measured.high - stated_.high);
+}
+
+Nanos Evidence::time_of_trust() const {
+  const double room = uses_stated_rate() ? room_for_a_wrong_rate() : 0;
+  if (room * real(max_unchecked_) <= real(kMostFromAWrongRate)) return max_unchecked_;
+  return Nanos{std::llround(real(kMostFromAWrongRate) / room)};
 }
 
 Proved Evidence::latest() const {
@@ -211,7 +224,7 @@ clock::ClockModel Evidence::model_along(const StateEstimate& aim, const Proved& 
   Proved own = own_.at(proved.at);
   own.offset = own.offset.hull(proved.offset);
   own.frequency = own.frequency.hull(proved.frequency);
-  model.trusted_until = line_.latest().at + max_unchecked_;
+  model.trusted_until = line_.latest().at + time_of_trust();
   model.unchecked = sync::model_along(aim, own, origin_, epoch).bound;
   return model;
 }

@@ -98,6 +98,8 @@ class Evidence {
   // The fit that gives that line, or null. It proves nothing, so the estimator may take rounds out of it.
   [[nodiscard]] LineFit* fit() { return line_at(since_) ? &fit_ : nullptr; }
 
+  void forget_fit() { fit_ = {}; }
+
   // A model whose target follows `aim` from `proved.at`, with all that is proved about it.
   [[nodiscard]] clock::ClockModel model_along(const StateEstimate& aim, const Proved& proved,
                                               std::uint64_t epoch) const;
@@ -106,6 +108,8 @@ class Evidence {
   [[nodiscard]] bool on_line() const { return shared() && line_.has_evidence(); }
   [[nodiscard]] bool has_statement() const { return shared() && stated_ != kAnyFrequency; }
   [[nodiscard]] bool line_holds() const { return !has_statement() || stated_frequency().has_value(); }
+  [[nodiscard]] double room_for_a_wrong_rate() const;  // What the exchanges leave of it.
+  [[nodiscard]] Nanos time_of_trust() const;           // In the line, after its last exchange.
   [[nodiscard]] const Proof& in_force() const { return on_line() ? line_ : own_; }
   [[nodiscard]] Bracket bracket_of(const ptp::Sample& sample) const;
   void begin(const Bracket& bracket);

@@ -54,4 +54,20 @@ std::optional<ClockModel> Margin::synced_model(double offset, const ClockModel& 
   return model;
 }
 
+std::optional<ClockModel> Margin::step_to_the_middle(const ClockModel& current, double clock) const {
+  const double error = real(reading_at(current, proved_.at).error);
+  Proved both = proved_;
+  both.offset = proved_.offset.intersect({clock - error, clock + error});
+  if (room() <= 0 || both.offset.empty()) return std::nullopt;
+  Margin narrower(evidence_, both, epoch_);
+  // The promise is in the clock's own time, which the step may put back.
+  narrower.end_ = std::min(narrower.end_, synced_end(current) + kSyncedLimit);
+  const double middle = both.offset.middle();
+  // A step to the middle of both costs no room, wherever the clock is.
+  const double aim = std::abs(clock - middle) > kUsableRoom * narrower.room()
+                         ? middle
+                         : narrower.within_reach(proved_.offset.middle(), clock);
+  return narrower.synced_model(aim, current, true);
+}
+
 }  // namespace cotime::sync

@@ -38,6 +38,12 @@ class Margin {
   [[nodiscard]] std::optional<clock::ClockModel> synced_model(double offset, const clock::ClockModel& current,
                                                               bool promised) const;
 
+  // At a stated rate, the bound of `current` can be narrower than the proof, whose far edge may then be too
+  // far from the `clock` for any new model. This one uses both, to come nearer. It lasts no longer than
+  // `current`.
+  [[nodiscard]] std::optional<clock::ClockModel> step_to_the_middle(const clock::ClockModel& current,
+                                                                    double clock) const;
+
  private:
   const Evidence& evidence_;
   const Proved& proved_;

@@ -112,7 +112,7 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   }
   const double aim = aim_of(round, margin, early);
   const ClockModel next =
-      synced_since_ ? keep_lock(current, round, margin, aim) : seek_lock(current, round, margin, aim);
+      synced_since_ ? keep_lock(current, round, margin, aim, early) : seek_lock(current, round, margin, aim);
   shared_ = round.evidence.shared();
   const Nanos worth = std::min(useful_.discounted(margin), checked_margin_);
   period_ = round.may_sync ? next_period(round, worth, gap) : usual_period_;
@@ -159,13 +159,19 @@ void Policy::heed_gap(RawTime now, Nanos gap, bool sampled) {
   }
 }
 
-ClockModel Policy::keep_lock(const ClockModel& current, const Round& round, const Margin& margin,
-                             double aim) {
+ClockModel Policy::keep_lock(const ClockModel& current, const Round& round, const Margin& margin, double aim,
+                             bool early) {
   // What was promised on a shared oscillator lapses if that is no longer vouched for.
   const bool promised = !shared_ || round.evidence.shared();
   const std::optional<ClockModel> synced = margin.synced_model(aim, current, promised);
-  const Nanos widest = promised && !round.sampled() ? widest_error(current, round.proved.at) : kSyncedLimit;
+  // An early clock stays where it is, so its bound must leave room for the rounding of a later step.
+  const Nanos limit = kSyncedLimit - (early ? 4 * clock::kRoundingRoom : 0ns);
+  const Nanos widest = promised && !round.sampled() ? widest_error(current, round.proved.at) : limit;
   if (synced && reading_at(*synced, round.proved.at).error < widest) return *synced;
+  if (promised && round.sampled() && !early && round.evidence.uses_stated_rate()) {
+    if (const std::optional<ClockModel> nearer = margin.step_to_the_middle(current, round.clock))
+      return *nearer;
+  }
   if (promised) return restarted(current, round.proved.at, time_at(current, round.proved.at));
   synced_since_.reset();
   return seek_lock(current, round, margin, aim);

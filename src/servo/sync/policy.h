@@ -83,7 +83,7 @@ class Policy {
   [[nodiscard]] double aim_of(const Round& round, const Margin& margin, bool early) const;
   void heed_gap(RawTime now, Nanos gap, bool sampled);
   [[nodiscard]] clock::ClockModel keep_lock(const clock::ClockModel& current, const Round& round,
-                                            const Margin& margin, double aim);
+                                            const Margin& margin, double aim, bool early);
   [[nodiscard]] clock::ClockModel seek_lock(const clock::ClockModel& current, const Round& round,
                                             const Margin& margin, double aim);
   [[nodiscard]] Nanos next_period(const Round& round, Nanos margin, Nanos gap) const;

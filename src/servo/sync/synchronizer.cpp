@@ -76,6 +76,7 @@ void Synchronizer::resume(const ClockModel& model, const Evidence* kept, const M
   // While the frequency was barely proved, the target may have been an edge of the interval, and no estimate.
   wants_calibration_ = model.ceiling != Status::kSynced && proved.frequency.width() > kMatureFrequencyWidth;
   if (wants_calibration_) estimator_.restart();
+  took_over_ = !wants_calibration_;
 }
 
 void Synchronizer::take_over(const records::SyncReport& earlier) {
@@ -94,12 +95,15 @@ void Synchronizer::recall(FailureRecord noted) {
   withdrawn_ = true;
 }
 
-void Synchronizer::adopt(const Calibration& calibration) {
-  if (wants_calibration_ && is_possible(calibration, evidence_)) {
+bool Synchronizer::adopt(const Calibration& calibration) {
+  const bool is_news = calibration.asymmetry_ns != 0;
+  if (wants_calibration_ && is_possible(calibration, evidence_) && (is_news || holdover_margin_ == Nanos{})) {
     estimator_.adopt(calibration);
-  } else {
-    estimator_.remember(calibration);
+    if (is_news) evidence_.forget_fit();
+    return true;
   }
+  estimator_.remember(calibration);
+  return !is_news || took_over_;
 }
 
 void Synchronizer::follow(const Timescale& timescale) {
@@ -108,6 +112,7 @@ void Synchronizer::follow(const Timescale& timescale) {
   if (other_id && timescale_.id != 0) {
     estimator_ = {};
     wants_calibration_ = true;
+    took_over_ = false;
   }
   timescale_ = timescale;
   if (!names_timescale(memory_.measured_on, timescale.id)) {
@@ -225,7 +230,9 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   if (std::exchange(contradicted_, false)) counted_ = current.contradictions + 1;
   next.contradictions = std::max(current.contradictions, counted_);
   const bool synced = next.ceiling == Status::kSynced;
-  wants_calibration_ = wants_calibration_ && !synced;
+  // A stated rate brings SYNCED forward, but a disk needs as long as ever.
+  const bool early = synced && evidence_.stated_frequency() && from - evidence_.since() < kMatureAge;
+  wants_calibration_ = wants_calibration_ && (!synced || early);
   holdover_margin_ = synced ? synced_end(next) - from : Nanos{};
   bound_ = next.bound.initial;
   slew_left_ = slew_time(next);

@@ -60,8 +60,9 @@ class Synchronizer {
   [[nodiscard]] const Memory& memory() const { return memory_; }
 
   // A stored calibration as the starting guess. Fresh evidence outweighs it, so after a resume, and once the
-  // clock has been SYNCED, it is only remembered for the next save.
-  void adopt(const Calibration& calibration);
+  // clock has been SYNCED, it is only remembered for the next save. At a stated rate it has a second.
+  // False if the estimate goes without an asymmetry that it would have had from this.
+  bool adopt(const Calibration& calibration);
 
   // Call before a round's samples. Another limit voids all evidence, and another id also all that was learned
   // of the old host.
@@ -141,6 +142,7 @@ class Synchronizer {
   Settings settings_;
   Assurances assurances_;
   bool wants_calibration_ = true;
+  bool took_over_ = false;  // The estimate is an earlier agent's, which had its own starting guess.
   Timescale timescale_;
   Evidence evidence_;
   Estimator estimator_;

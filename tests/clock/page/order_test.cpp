@@ -147,6 +147,38 @@ TEST_F(Order, ConsentReleasesSuchAHandleWhetherOrNotItHasFollowed) {
   EXPECT_GE(now(clock).time_ns, again) << "that consent is spent";
 }
 
+TEST_F(Order, TheBootIsNotedAtOnceThoughTheStateFolderDoesNotExistYet) {
+  rig.writer.reset();
+  fs::remove_all(rig.sources.state);
+  rig.start_agent();
+  rig.mend();
+  const auto end = std::chrono::steady_clock::now() + 20s;
+  for (; !fs::exists(rig.sources.state / "last-page"); std::this_thread::sleep_for(1ms))
+    ASSERT_LT(std::chrono::steady_clock::now(), end);
+}
+
+// The new epoch's first model is a bend, whose other leg has the old epoch.
+TEST_F(Order, ACounterThatGoesBackJustAfterAMoveDoesNotBringTheOldEpochBack) {
+  for (const bool reads_first : {true, false}) {
+    const Handle observer = open_as_observer(rig);
+    const std::uint64_t old_epoch = now(clock).epoch;
+    rig.host_status().timescale = ++rig.timescale;
+    static_cast<void>(rig.writer->check());
+    rig.set(rig.truth() + 700s, rig.timescale);
+    rig.advance(1ms);
+    const cotime_reading moved = now(reads_first ? clock : observer);
+    ASSERT_NE(moved.epoch, old_epoch);
+    rig.mark();
+    rig.jump(-5s);
+    const cotime_reading held = now(clock);
+    EXPECT_GE(held.time_ns, moved.time_ns);
+    EXPECT_EQ(held.epoch, moved.epoch);
+    static_cast<void>(rig.writer->check());
+    rig.resync();
+    rig.advance(1s);
+  }
+}
+
 TEST_F(Order, AHandleThatOutlivesEveryTraceOfItsPageKeepsItsOrder) {
   const std::int64_t ahead = leap(5s);
   rig.writer.reset();

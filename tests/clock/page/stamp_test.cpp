@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "clock/page/rig.h"
-#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -375,12 +374,12 @@ TEST_F(UnwatchedStamps, LoseTheirBoundWithTheRegionOnlyIfTheReferenceCanBeSet) {
   }
 }
 
-TEST_F(UnwatchedStamps, LoseTheirBoundInAMoveOnlyFromASilentHostWhoseReferenceCanBeSet) {
+TEST_F(UnwatchedStamps, LoseTheirBoundInAMoveOnlyFromAHostWhoseReferenceCanBeSet) {
   for (const clockid_t reference : {CLOCK_MONOTONIC_RAW, CLOCK_TAI}) {
     for (const int unanswered_rounds : {0, 1}) {
       stamp_and_mark(reference, unanswered_rounds);
       move();
-      EXPECT_EQ(keeps_its_bound(young), reference != CLOCK_TAI || unanswered_rounds == 0);
+      EXPECT_EQ(keeps_its_bound(young), reference != CLOCK_TAI);
     }
   }
 }
@@ -392,11 +391,7 @@ TEST_F(UnwatchedStamps, FromAfterAStepLoseTheirBoundThoughTheGuestMovesBeforeIts
     const cotime_stamp wrong = stamp();
     ASSERT_GT(ns(rig.truth()) - converted(clock, wrong).time_ns, 4'000'000);
     move();
-    if (unanswered_rounds == 0) {
-      known_bug("move-shields-stamps-from-a-step", !keeps_its_bound(wrong));
-    } else {
-      EXPECT_FALSE(keeps_its_bound(wrong));
-    }
+    EXPECT_FALSE(keeps_its_bound(wrong));
   }
 }
 

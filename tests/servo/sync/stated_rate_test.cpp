@@ -56,7 +56,7 @@ void expect_back_within(const Tally& tally, Nanos limit) {
   EXPECT_LT(quantile(tally.synced_errors, 1), 250);
 }
 
-TEST(StatedRate, TwoRoundsAfterABootGiveTheWholeMargin) {
+TEST(StatedRate, TwoRoundsAfterABootGiveASecondOfMarginAndTheRestComesWithinOne) {
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
     StatedRig rig(seed);
     while (rig.synchronizer().evidence().empty()) rig.run(1e-9);
@@ -64,7 +64,70 @@ TEST(StatedRate, TwoRoundsAfterABootGiveTheWholeMargin) {
     EXPECT_EQ(rig.reading().status, Status::kSynced);
     EXPECT_LT(std::abs(rig.error()), 250);
     EXPECT_TRUE(rig.uses_it());
+    EXPECT_GT(rig.synchronizer().holdover_margin(), 1s);
+    rig.run(0.25);
     EXPECT_GT(rig.synchronizer().holdover_margin(), 29s);
+  }
+}
+
+TEST(StatedRate, TheSlowestPathHasTheWholeMarginASecondAfterSynced) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    StatedRig rig(seed);
+    rig.set_least_delay(880);
+    while (rig.reading().status != Status::kSynced) rig.run(1e-9);
+    rig.run(1);
+    EXPECT_GT(rig.synchronizer().holdover_margin(), 29s);
+  }
+}
+
+TEST(StatedRate, AWrongOneKeepsSyncedReadingsWithin100UsWheneverAnOutageBegins) {
+  std::uint64_t seed = 0;
+  int outages = 0;
+  for (const double wrong_by : {-50.0, -20.0, -5.0, -2.0, 2.0, 5.0, 20.0, 50.0}) {
+    for (const double least_delay : {60, 130, 230, 800}) {
+      for (const double after_s : {0.0, 0.02, 0.1}) {
+        StatedRig rig(++seed);
+        rig.set_least_delay(least_delay);
+        rig.state(rig.world.ppm + wrong_by);
+        while (rig.reading().status != Status::kSynced) rig.run(1e-9);
+        rig.run(after_s);
+        outages += rig.uses_it() ? 1 : 0;
+        EXPECT_LT(quantile(rig.run_without_daemon(31).synced_errors, 1), 100'000) << seed;
+      }
+    }
+  }
+  EXPECT_GT(outages, 20);
+}
+
+TEST(StatedRate, TheMarginIsStillRenewedIfThePathGetsSlowerJustAfterSynced) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    StatedRig rig(seed);
+    rig.set_least_delay(rig.world.uniform(130, 300));
+    while (rig.reading().status != Status::kSynced) rig.run(1e-9);
+    auto& slowed = seed % 2 == 0 ? rig.world.to_host : rig.world.to_guest;
+    slowed = [usual = slowed, more = rig.world.uniform(800, 1200)](World& now, Path path) {
+      return usual(now, path) + more;
+    };
+    const Tally tally = rig.run(3);
+    EXPECT_EQ(tally.broken() + tally.dropouts, 0) << seed;
+    EXPECT_GT(rig.synchronizer().holdover_margin(), 29s) << seed;
+  }
+}
+
+TEST(StatedRate, ACalibrationThatComesSoonAfterSyncedIsUsedAndALaterOneIsSaidNotToBe) {
+  for (const double after_s : {0.05, 0.3, 0.9, 2.0}) {
+    for (std::uint64_t seed = 0; seed < 10; ++seed) {
+      StatedRig rig(seed);
+      rig.world.to_guest = [](World& now, Path) { return 530 + now.exponential(40); };
+      rig.run(after_s);
+      ASSERT_EQ(rig.reading().status, Status::kSynced);
+      const bool used = rig.synchronizer().adopt({rig.world.ppm * 1000, 200});
+      const Tally tally = rig.run(1);
+      EXPECT_EQ(tally.broken() + tally.dropouts, 0);
+      EXPECT_LT(tally.most_ahead, 100);
+      EXPECT_EQ(used, after_s < 1);
+      EXPECT_NEAR(rig.error(), used ? 0 : -200, 50) << after_s << " s, seed " << seed;
+    }
   }
 }
 
@@ -174,6 +237,8 @@ TEST(StatedRate, OneThatOnlyAnEarlierAgentWasToldIsStillChecked) {
       rig.set_least_delay(least_delay);
       rig.state(rig.world.ppm + wrong_by);
       while (rig.reading().status != Status::kSynced) rig.run(1e-9);
+      // A slight error needs a long margin to matter, and that must first have grown.
+      while (std::abs(wrong_by) < 1 && rig.synchronizer().holdover_margin() < 29s) rig.run(1e-9);
       rig.restart_agent();
       rig.assurances.stated_frequency = kAnyFrequency;
       EXPECT_LT(rig.worst_excess_in(5s), 1000);
@@ -186,7 +251,7 @@ TEST(StatedRate, OneThatOnlyAnEarlierAgentWasToldIsStillChecked) {
 TEST(StatedRate, ARightOneThatOnlyAnEarlierAgentWasToldKeepsItsMargin) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     StatedRig rig(seed);
-    rig.run(0.05);
+    rig.run(0.2);
     rig.restart_agent();
     rig.assurances.stated_frequency = kAnyFrequency;
     const Tally tally = rig.run(2);

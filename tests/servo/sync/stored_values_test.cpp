@@ -1,6 +1,7 @@
 // What is offered for storing changes only on evidence from the path.
 #include "agent/calibration_policy.h"
 #include "servo/sync/fixture.h"
+#include "support/known_bug.h"
 
 namespace cotime::sync::rig {
 namespace {
@@ -110,6 +111,33 @@ TEST_P(StoredValues, PausesKeepWhatWasLearned) {
       ASSERT_NEAR(to_store().asymmetry_ns, 450, 100) << "seed " << seed << ", pause " << pause;
     }
   }
+}
+
+TEST_P(StoredValues, ADelayThatEndsInAPauseTakesItsAsymmetryAlong) {
+  for (int seed = 0; seed < 10; ++seed) {
+    boot(seed, 0);
+    rig.world.to_host = [](World& world, Path) { return 500 + world.exponential(100); };
+    delay(200);
+    rig.run(3);
+    delay(1100);
+    rig.run(2);
+    ASSERT_NEAR(in_use(), 450, 100);
+    rig.freeze(0.3);
+    delay(200);
+    EXPECT_LE(rig.run(3).most_ahead, 250) << "seed " << seed;
+  }
+}
+
+TEST_P(StoredValues, ADelayThatEndsBetweenTwoBootsBringsNoOvershoot) {
+  boot(0, 200);
+  rig.world.to_host = rig.world.to_guest;
+  rig.synchronizer().adopt({.frequency_ppb = 50'000, .asymmetry_ns = 450});
+  rig.run(1);
+  rig.freeze(0.3);
+  const Tally tally = rig.run(3);
+  EXPECT_EQ(tally.broken(), 0);
+  EXPECT_LE(tally.most_ahead, 500);
+  known_bug("stale-asymmetry-overshoots", tally.most_ahead <= 250);
 }
 
 TEST_P(StoredValues, AColdFirstRoundAfterARestartIsNoAsymmetry) {

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+from rig import wait_for
 
 BIN = Path(os.environ["COTIME_PREFIX"]) / "bin"
 VALUES = ("version", "frequency_ppb", "asymmetry_ns")
@@ -117,7 +118,8 @@ def test_each_disk_in_turn_is_repaired_from_the_other(machine, damage, first, se
             assert time.monotonic() < deadline, shown
         expected = "the host's copy lacked" if side == "host" else "caught up"
         assert any(expected in note for note in shown["notes"])
-        assert "calibration: the" in (machine.folder / f"{side}.log").read_text()
+        log = machine.folder / f"{side}.log"  # A thread of its own writes it.
+        wait_for(lambda: "calibration: the" in log.read_text(), 10, "line in the log")
 
 
 def test_an_old_copy_is_not_shown_while_the_newer_cannot_be_read(machine):
