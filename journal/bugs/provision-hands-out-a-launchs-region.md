@@ -6,7 +6,7 @@
 
 **Cause.** `provision` keeps a region that exists, and the launch had vouched for it [before any QEMU was seen](own-cpu-undoes-a-launch.md).
 
-**Fix.** A launch that no QEMU has used has vouched for nothing. `provision` ends such a launch, and one whose watcher was killed, as a new launch does. A watcher that has seen no QEMU leaves a region that is in use.
+**Fix.** A launch that no QEMU has used has vouched for nothing. `provision` ends such a launch, and one whose watcher was killed, as a new launch does. It refuses the name of a launch that runs, whose region would end with that QEMU: the tester of this fix found that case. A watcher that has seen no QEMU leaves a region that is in use.
 
 **Cost.** A user who may not end root's launch gets an error from `provision`.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Both units were ordered only before libvirt's target.
 
-**Fix.** The daemon is also ordered before the machine's own agent and Proxmox's two services, so that it logs their guests' ends. But any list misses the next manager. So no shutdown stops the standby or its slice at all. It uses no disk, and ends with systemd's last signal to all processes.
+**Fix.** No shutdown stops the standby or its slice at all. It uses no disk, and ends with systemd's last signal to all processes. That needs no list of managers.
 
-**Cost.** On bare metal the agent's start, and on Proxmox the boot's VMs, wait for the daemon's first try, which is 10 s at most. Under another manager only the standby serves, so those last moments are not logged.
+At first we also ordered the daemon before the machine's own agent and Proxmox's two services, so that it would log their guests' ends. The tester of this fix found that an order works at a start too. A daemon whose start hangs, or that keeps crashing, always has a job. So a killed agent was not started again for the 35 s that were watched, though the standby served. That order is gone.
 
-**Test.** `test_guests_are_served_until_the_last_of_them_has_stopped_at_a_shutdown` in tests/packaging/test_units.py, under the real systemd.
+**Cost.** Under any manager but libvirt, only the standby serves in a shutdown. So those last moments are not logged, and the time source's quality lapses. A host that does without a standby gains nothing.
+
+**Test.** `test_guests_are_served_until_the_last_of_them_has_stopped_at_a_shutdown` in tests/packaging/test_units.py, under the real systemd. The next test there holds the agent's restart.

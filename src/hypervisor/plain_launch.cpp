@@ -117,6 +117,11 @@ void end_unused_launch(const fs::path& region, const Places& places) {
     return launch.second.alias == alias && users_of(launch.second.region).empty();
   };
   if (std::ranges::any_of(launches_by_uuid(places), is_unused)) end_unused_launches(alias, places);
+  for (const auto& [uuid, record] : launches_by_uuid(places)) {
+    if (record.alias == alias && record.region == region && !record.has_lost_region())
+      throw BadInput(region.string() +
+                     " belongs to a launch, and ends with its QEMU. Shut that VM down first");
+  }
 }
 
 Launched launch(const PlainLaunch& asked, const Places& places) {

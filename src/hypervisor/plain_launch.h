@@ -32,7 +32,7 @@ struct Launched {
 [[nodiscard]] Launched launch(const PlainLaunch& asked, const Places& places);
 
 // Ends a launch of that region's name which no QEMU uses, so that the name can be given a region that lasts.
-// Throws if this user may not.
+// Throws if this user may not, or if a QEMU does use it.
 void end_unused_launch(const std::filesystem::path& region, const Places& places);
 
 }  // namespace cotime::vm

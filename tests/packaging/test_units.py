@@ -1,6 +1,5 @@
 """The packaged units under Debian's systemd, in emulated VMs."""
 
-import re
 import signal
 import time
 
@@ -67,24 +66,39 @@ def test_the_daemon_outlasts_its_cpu_and_its_vms_and_shares_its_settings(image, 
     wait_for(lambda: vm.attempt(look)[1] == 0, 30, "deputy in the group")
 
 
+def start_as_a_node(vm):
+    vm.write("/etc/cotime/guest.conf.d/node.toml", 'regions = "/dev/shm/cotime"', 'name = "node"')
+    vm.write("/etc/systemd/system/cotime-guest.service.d/node.conf", "[Service]", "User=cotime")
+    vm.sh("systemctl daemon-reload; systemctl start cotime-host; systemctl start cotime-standby cotime-guest")
+
+
 def test_guests_are_served_until_the_last_of_them_has_stopped_at_a_shutdown(image, start, tmp_path):
-    """Each unit stands in for a manager of guests, which takes a while to stop them."""
+    """Each unit takes a while to stop. One stands in for a manager of VMs that has no order with cotime."""
     vm = Vm(start, image, tmp_path, "-icount", "shift=0,sleep=off")
-    vm.sh("echo 'sleep $2; echo $1 finds $(systemctl is-active cotime-host cotime-standby)' >/etc/stop")
-    managers = {"pve-guests": ("", 2), "pve-ha-lrm": ("", 4), "controller": ("cotime-guest.service", 6),
-                "other": ("", 15)}
-    for name, (after, seconds) in managers.items():
+    vm.sh("echo 'sleep $2; echo $1 finds $(systemctl is-active cotime-standby) $(cotime status --json "
+          "--clock /run/cotime/clock | grep -o served_by.:.[a-z]*)' >/etc/stop")
+    units = {"controller": ("cotime-guest.service", 6), "manager": ("", 15)}
+    for name, (after, seconds) in units.items():
         vm.write(f"/etc/systemd/system/{name}.service", "[Unit]", f"After={after}", "[Service]",
                  "ExecStart=/bin/sleep 100000", f"ExecStop=/bin/sh /etc/stop {name} {seconds}",
                  "StandardOutput=file:/dev/console")
-    vm.write("/etc/cotime/guest.conf.d/node.toml", 'regions = "/dev/shm/cotime"', 'name = "node"')
-    vm.write("/etc/systemd/system/cotime-guest.service.d/node.conf", "[Service]", "User=cotime")
-    vm.sh("systemctl daemon-reload")
-    vm.sh(f"systemctl start cotime-host cotime-standby cotime-guest {' '.join(managers)}")
+    start_as_a_node(vm)
+    vm.sh(f"systemctl start {' '.join(units)}; sleep 3")
     vm.send("systemctl poweroff")
     assert vm.process.wait(timeout=300) == 0
-    found = dict(re.findall(r"([\w-]+) finds (\w+ \w+)", vm.console.read_text(errors="replace")))
-    assert found == dict.fromkeys(managers, "active active") | {"other": "inactive active"}
+    said = vm.console.read_text(errors="replace")
+    assert 'controller finds active served_by":"standby' in said and "manager finds active" in said
+
+
+def test_a_nodes_agent_is_restarted_while_its_daemon_cannot_start(image, start, tmp_path):
+    vm = Vm(start, image, tmp_path, "-icount", "shift=0,sleep=off")
+    start_as_a_node(vm)
+    vm.write("/etc/systemd/system/cotime-host.service.d/hangs.conf", "[Service]", "ExecStart=",
+             "ExecStart=/bin/sleep 100000")
+    vm.sh("systemctl daemon-reload; systemctl restart --no-block cotime-host; sleep 1")
+    killed = vm.show("cotime-guest", "MainPID")
+    vm.sh(f"kill -KILL {killed}; sleep 2; systemctl -q is-active cotime-guest")
+    assert vm.show("cotime-guest", "MainPID") != killed
 
 
 def test_outside_a_vm_the_agents_unit_starts_with_any_drop_in_that_the_agent_reads(image, start, tmp_path):

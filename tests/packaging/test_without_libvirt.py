@@ -8,7 +8,7 @@ import pytest
 from guide import commands_in
 from image import Image
 from rig import wait_for
-from vm import Judge, Vm, make_post, post_device, start_relay
+from vm import Judge, Monitor, Vm, make_post, post_device, start_relay
 
 # There is no KVM to ask for the TSC's frequency.
 COTIME = """#!/bin/sh
@@ -168,6 +168,16 @@ def test_provision_ends_a_launch_that_no_qemu_has_used(node):
     assert not list(host.root.glob("run/cotime-vms/*.json"))
     assert not (host.root / "dev/shm/qemu-cotime-guest-press").exists()
     assert region.stat().st_ino != launched
+
+
+def test_provision_refuses_the_name_of_a_launch_that_runs(node):
+    host = node("one", days=1)
+    arguments = type_in(host, "cotime launch press").replace("enforce=on", "enforce=off").split()
+    Monitor(lambda command, **options: host.start_process([*host.enter, *command], **options),
+            ["qemu-system-x86_64", "-accel", "tcg", "-m", "64M,maxmem=1G", "-nodefaults", "-display", "none",
+             "-S", *arguments])
+    refusal = host.run("cotime", "provision", "press", "--carrier", "pmem", expect=2)
+    assert "belongs to a launch" in refusal.stderr
 
 
 def test_a_proxmox_vm_that_is_set_up_while_it_runs_moves_as_before(node, shared):
