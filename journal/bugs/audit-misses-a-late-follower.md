@@ -43,9 +43,12 @@ The claim now also names the agent's container, by its PID namespace and the sta
 With the region lost too, the agent still took the first course, and a soak [met that](audit-misses-a-follower-after-a-lost-region.md). It now takes the second whenever the region or the state folder knows of this boot, unless [a witness](../who-has-a-region.md) shows that no application is left.
 In a container, that is also so if the clock is on a new file system. Root's agent searches the processes after any loss that `daemon.lock` lists under its name, and so needs no state folder.
 
-**Cost.** An agent without root, which is launched again on its old state folder after its region was deleted with no daemon running, is unknown until `PATH.old-*` is deleted. That history is the same as the loss. Delete `last-page` with the rest, or use `provision --remove`.
+**Cost.** An agent without root, which is launched again on its old state folder after its region was deleted with no daemon running, is unknown until `PATH.old-*` is deleted. That history is the same as the loss. Use `provision --remove`.
 
-**Still open** if the state folder is lost too, along with `daemon.lock` or under an agent without root. That is a first launch in every file, so the proof above holds.
+An agent without root used to ignore what `daemon.lock` lists once its state folder was lost too, since it cannot search. It now says unknown as well, until the daemon finds the lost region free.
+`test_an_agent_that_cannot_search_doubts_a_lost_region_though_its_state_is_lost_too` shows both. If no daemon saw that loss, deleting `last-page` therefore no longer avoids the doubt, and [such a relaunch stays unknown](relaunch-stays-unknown.md). That history is the same as the loss.
+
+**Still open** if the state folder and `daemon.lock` are both lost too. That is a first launch in every file, so the proof above holds.
 Root could search at every first launch, but a crowd's boot would then be unknown for minutes. `test_a_reading_on_a_folder_that_was_lost_with_no_agent_is_not_good`, in tests/storage/events/test_old_handles.py, has six cases, and this one is expected to fail.
 
 ## Two changes at once

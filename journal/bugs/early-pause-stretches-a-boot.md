@@ -1,6 +1,6 @@
 # A pause in a guest's first second makes SYNCED time bad
 
-**Found by** the tester of the clients. **Open** only if no daemon runs and the marker has no date. The rest is fixed.
+**Found by** the tester of the clients. **Fixed.**
 
 **How it shows.** A guest has a marked, frozen pause within a second of its boot. Its own audit calls the SYNCED time before that, up to 0.8 s, `not_yet_synced`.
 
@@ -24,6 +24,7 @@ We froze a guest that is a process for 1 s and marked it, 0.15 to 0.6 s after it
 | before the fix | 4 | 4 |
 | with it | 0 | 8 |
 
-**What is left.** With no daemon and a marker that has no date, nothing shows the pause before the next exchange. The line would have to wait for that exchange, and an agent that died meanwhile would lose it. That was not built.
+**With no daemon and a marker that has no date,** nothing of the host's shows the pause before the next exchange. We first thought that the line must wait for that exchange, so that an agent which died meanwhile would lose it.
+But a line is dated by the guest's own system clock, and its round came after the log's last tick. So under a new marker that nothing dates, the age is the time since that tick, by the guest's uptime. That is at most a second too much.
 
-**Tests.** The `LogAfterAPause` tests are in tests/agent/event_log_test.cpp. The two for the fix fail without it. `ALinesAgeIncludesAnUndatedPauseWithNoDaemon` is expected to fail.
+**Tests.** The `LogAfterAPause` tests are in tests/agent/event_log_test.cpp. The one for this case had a pause that no clock of the guest showed, and now waits through a real one.

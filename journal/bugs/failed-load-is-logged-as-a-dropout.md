@@ -2,7 +2,7 @@
 
 **Found by** a restore on another host whose stream stopped for 6 s after the memory, and then ended. Only the `nvdimm` carrier has it, which release 0.7.0 lacks.
 
-The log no longer has the line, unless the receiving daemon starts during the load.
+**Fixed.**
 
 **How it showed.** The host that was to receive the VM logged an unplanned `reference_broke`, from its first look at the loaded region until QEMU ended. Its reference was fine, and the guest never ran there.
 `cotime audit` called that time bad on this host. A live migration that is cancelled after the NVDIMM's pages have been sent should do the same, though the guest was SYNCED on its source. That was not run.
@@ -23,9 +23,10 @@ The event log takes the region for blank until that report changes. Two conditio
 
 It has been run on a copy that the test makes, and not with a real QEMU.
 
-**What remains.** A daemon that starts during the load still logs the line, by the second condition, and because the checksum is only in the last daemon's memory.
-So does one that writes its announcement within the microsecond in which QEMU copies the region's first page.
-While the load lasts, `cotime events` and `audit` can also show the dropout, since they add their own look at the region. Nothing stores that.
-Left to try: hand the checksum to the next daemon, and go by the boot's id alone at a start.
+**A daemon that starts during the load** still logged the line at first, by the second condition. `cotime events` and `audit` showed it too, since they add their own look at the region.
+We had meant to hand the checksum to the next daemon, but that would not help a load that came with no daemon running.
+The report itself is enough: it says SYNCED on a timescale that this host has not had in this boot, and the host never saw that guest SYNCED. Daemon and commands now take such a region for blank. A dead agent of this host's is on a timescale that `last-timescales` lists, so it is logged as before.
 
-**Tests.** They are in `tests/storage/events/test_loaded_region.py`. `test_a_daemon_that_starts_during_the_load_logs_no_fault_either` is expected to fail, and asserts that the audit calls no time good.
+A guest that was saved in a dropout brings a report that is not SYNCED. A daemon that starts during that load lists this dropout, which is a real one.
+
+**Tests.** They are in `tests/storage/events/test_loaded_region.py`.

@@ -23,6 +23,17 @@ Comparing with a stored count lost on paper: any program that maps and reads a h
 A verdict can then be right in the first only by doubting the second, which is every restart of an agent. The manual says what `good` speaks for instead.
 An observer with a [trail](member-reads-below-an-observer.md) could report there. That is a new mechanism in a finished part, would let any user make up a dropout, and would still miss containers, filtered programs and those that have ended.
 
+**The inode's time was tried for a move,** since that proof holds only for a mount. A rename leaves a file's time of change later than its time of modification, and nothing else about it differs. We tried what else does that on tmpfs.
+
+| done to the region or its folder | the sign |
+|---|---|
+| moved aside and back | appears |
+| a `chmod` that changes nothing, or a second name | appears too |
+| the region is mapped anew and written, as by a daemon or an agent that starts | is gone |
+| an entry is made in the folder, as by any `cotime mark` | is gone from the folder |
+
+So whichever program came back first would erase the sign, and a change of rights would cost each application its page at the next restart of the agent. It was not built.
+
 **Where else.** The counter file and vmclock are mapped by the same guard, so a member notes their cuts too. An agent that was only stopped looks for both witnesses as it runs.
 
 **Tests.** `PutBack.*`, of which `AnObserverTellsOfARegionThatWasMovedAside` is expected to fail.

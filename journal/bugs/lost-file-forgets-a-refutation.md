@@ -19,3 +19,6 @@ That costs such a guest its long holdover until it reboots. If the ceiling is lo
 
 **Just after the refutation,** CI once lost it with page and region. Two agents had lived for 0.3 s and 0.07 s since, and the next found no note on the disk. That note is written in the background, and an attempt that fails or must wait is made again only at the next tick, up to 0.9 s later.
 So each publication now leaves the failures [in the ceiling's file](lost-page-parts-later-epochs.md) too. `test_a_refutation_outlasts_page_and_region_before_it_is_on_the_disk` forces that.
+
+**Open.** With page, ceiling, region and state folder all lost while no agent runs, nothing of the guest's remembers the refutation, and its next agent trusts the oscillator until an exchange refutes it again.
+`test_a_refuted_shared_oscillator_stays_refuted_when_every_file_is_lost` is expected to fail. `daemon.lock` may still list the lost region. To count that as a refutation would take the long holdover from every guest that is launched again after an outage, and was not tried.

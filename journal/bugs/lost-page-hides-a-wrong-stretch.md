@@ -46,3 +46,6 @@ with the page's claim, its markers and its scale. The rules are those of the fix
 The second and third rows of the table stay, and no design could close them. Take two histories with the same jump: in one it is marked, and every reading is right, and in the other it is not.
 Once the region is gone, or a later marker has come, all that is left is the same in both. A log that blames no right reading must be silent in both.
 `test_a_jump_is_found_wrong_though_a_file_is_lost_with_no_agent` now loses both files too.
+
+**The audit in those cases.** A review listed them as a false all-clear, so we played both: a marker that follows the jump, and the loss of page and region together. Neither the host's audit nor the guest's calls the wrong reading good. What is missing is the line `found_wrong`, and so its alert.
+`test_a_jump_that_may_have_been_marked_is_found_wrong` asserts the verdicts, and is expected to fail on the line.

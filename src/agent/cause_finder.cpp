@@ -24,7 +24,7 @@ Cause CauseFinder::follow(const Round& round) {
   // A marker that a new agent finds may be as old as the round before.
   const bool explains_gap = marked && !round.new_agent;
   if (marked) since_marker_ = {};
-  if (!explains_gap) since_marker_ += round.gap;
+  since_marker_ += explains_gap ? round.ran_since_marker : round.gap;
 
   answered_ = round.answered;
   if (answered_) silence_ = {};
@@ -80,7 +80,7 @@ Cause CauseFinder::decide_at_marker(const Round& round) const {
   if (round.marked_after_margin) return obstacle_;
   // The marker may be as old as the round before, and explains no more than it would have then.
   if (round.new_agent && (round.margin_ended || round.gap > kRecovery)) return Cause::kAgentDown;
-  return Cause::kMarker;
+  return round.ran_since_marker > kRecovery ? Cause::kAgentHeldUp : Cause::kMarker;
 }
 
 }  // namespace cotime::guest

@@ -27,7 +27,8 @@ class CauseFinder {
 
     clock::Disruption disruption = clock::Disruption::kNone;
     bool marked_after_margin = false;  // The marker is known to be later than the margin's end.
-    bool files_lost = false;           // The page or the region was lost.
+    Nanos ran_since_marker{};  // The guest is known to have run for so much of the gap, so that was no pause.
+    bool files_lost = false;   // The page or the region was lost.
     bool reference_is_fine = true;
     bool new_steering_limit = false;
     bool host_behind = false;

@@ -51,6 +51,7 @@ class EventLog final : public Service {
   }
 
   void tick() override {
+    ticked_ = read_clock(CLOCK_BOOTTIME);
     writer_.collect();
     poll();
     if (write_from_ > read_clock(CLOCK_MONOTONIC) || waits_for_the_crowd()) return;
@@ -81,7 +82,8 @@ class EventLog final : public Service {
   }
 
   // After a pause the counter says nothing, and the agent may have had no exchange yet. But the host's
-  // published time has moved on, and with no daemon the marker's date has. Gives 0 if neither can tell.
+  // published time has moved on, and with no daemon the marker's date has. If neither can tell, the round
+  // still came after the last tick.
   [[nodiscard]] Nanos age_by_the_host(const records::GuestReport& round) const {
     if (round.error == kUnbounded) return {};
     const auto region = context_.region();
@@ -94,7 +96,7 @@ class EventLog final : public Service {
       if (date.timescale == round.epoch && date.time > round.time)
         age = std::max(age, date.time - round.time + rounds::kTick);
     }
-    return age;
+    return age == Nanos{} && host.marker != round.marker ? read_clock(CLOCK_BOOTTIME) - ticked_ : age;
   }
 
   // The record follows the log.
@@ -132,6 +134,7 @@ class EventLog final : public Service {
   records::GuestReport logged_;  // Of the last round that was shown.
   std::optional<Nanos> write_from_;
   Nanos started_ = read_clock(CLOCK_MONOTONIC);
+  Nanos ticked_ = read_clock(CLOCK_BOOTTIME);
   bool only_booted_ = !context_.inherited;
   events::Writer writer_;
 };

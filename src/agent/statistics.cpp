@@ -246,6 +246,7 @@ CauseFinder::Round Statistics::facts_of(const Round& round, const records::SyncR
       .margin_ended = round.margin_ended ? std::optional{margin_at_start(round)} : std::nullopt,
       .disruption = met.disruption,
       .marked_after_margin = round.marked_after_margin,
+      .ran_since_marker = std::clamp(met.marker_was_met, Nanos::zero(), round.gap),
       .files_lost = met.handed_over || (round.is_disrupted() && met.region_lost),
       .reference_is_fine = met.reference_is_fine,
       .new_steering_limit = !first_round_ && met.steering_limit_ppm != undisturbed_.steering_limit_ppm,

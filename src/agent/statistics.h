@@ -36,6 +36,7 @@ class Statistics {
     records::Dated
         marked;  // After a marker: the date of the first since the last round, as far as it is kept.
     bool lapse_was_read = false;        // A member had read beyond the margin before any disruption.
+    Nanos marker_was_met{};             // So long before the round, a member had met its marker.
     RawTime in_force = RawTime::min();  // When readers got the new model. The agent may have been held up.
     Nanos slept{};                      // How long the agent meant to sleep since it last published.
   };

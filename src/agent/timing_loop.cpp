@@ -351,6 +351,7 @@ bool TimingLoop::disrupted() {
                               ? records::Dated{}
                               : (several ? status.marked_before : status.marked).load();
   circumstances_.lapse_was_read = writer_.lapse_was_read();
+  circumstances_.marker_was_met = writer_.marker_was_met();
   if (hook_may_have_run()) request_poll();
   return true;
 }

@@ -207,12 +207,14 @@ class EventLog final : public Service {
 
   [[nodiscard]] events::GuestSnapshot snapshot_of(const GuestView& guest) const {
     auto snapshot = events::GuestSnapshot::at(guest.region->as<transport::GuestRegion>());
-    // Until a guest has reported here, a region with another host's report is as good as blank.
-    const auto watch = watches_.find(guest.name);
-    const bool has_reported = watch != watches_.end() && watch->second.has_had_a_report();
-    if (!has_reported && !guest.deleted && context_.has_loaded_report(guest)) snapshot.condition = {};
     if (snapshot.condition.report)
       snapshot.on_reports_timescale = timescales_.time_on(snapshot.condition.report->epoch, snapshot.now);
+    // Until a guest has reported here, a region with another host's report is as good as blank.
+    const auto watch = watches_.find(guest.name);
+    if (guest.deleted || (watch != watches_.end() && watch->second.has_had_a_report())) return snapshot;
+    const bool was_synced_here = watch != watches_.end() && watch->second.last_synced();
+    if (context_.has_loaded_report(guest) || (!was_synced_here && snapshot.was_synced_elsewhere()))
+      snapshot.condition = {};
     return snapshot;
   }
 

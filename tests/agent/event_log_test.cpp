@@ -10,7 +10,6 @@
 #include "servo/rounds/timetable.h"
 #include "storage/events/files.h"
 #include "storage/events/record.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::guest {
@@ -132,18 +131,19 @@ TEST_F(LogAfterAPause, TimesOfAnotherTimescaleSayNothingOfTheAge) {
   host().timescale = kTimescale + 1;
   host().host_time_ns = ns(kPaused + kPause);
   host().marked.store({kTimescale + 1, kPaused + kPause});
+  const Nanos before = read_clock(CLOCK_BOOTTIME);
+  log_->tick();
   show(clock::Status::kHoldover);
-  EXPECT_EQ(age_of_the_line(), rounds::kTick);
+  const Nanos since_the_tick = read_clock(CLOCK_BOOTTIME) - before;
+  EXPECT_LE(age_of_the_line(), std::max(rounds::kTick, since_the_tick));
 }
 
-// Only the next exchange shows the pause, and that comes after the line was dated.
+// A line is dated by the guest's system clock, so only the part of the pause which that shows can misdate it.
 TEST_F(LogAfterAPause, ALinesAgeIncludesAnUndatedPauseWithNoDaemon) {
+  constexpr Nanos kShortPause = std::chrono::milliseconds{200};
+  std::this_thread::sleep_for(kShortPause);
   show(clock::Status::kHoldover);
-  round_.report.marker = host().marker;
-  round_.report.time = round_.report.paired_host = kPaused + kPause;
-  const Nanos age = age_of_the_line();
-  known_bug("early-pause-stretches-a-boot", age >= kPause);
-  EXPECT_GE(age, rounds::kTick);
+  EXPECT_GE(age_of_the_line(), kShortPause);
 }
 
 // The counter has stood still for 30 s, and the report is from before that.

@@ -543,6 +543,14 @@ TEST_F(StatisticsTest, AMarkerExcusesOnlyThePromisedRecovery) {
   }
 }
 
+TEST_F(StatisticsTest, TheTimeSinceAMemberMetAMarkerIsPartOfThatRecovery) {
+  answered(model_at(20s, Status::kHoldover), {.disruption = Disruption::kMarker, .marker_was_met = 2s});
+  for (Nanos now = 20100ms; now <= 22s; now += 100ms) {
+    unanswered(model_at(now, Status::kHoldover));
+    EXPECT_EQ(report.history.numbered(1).cause == Cause::kMarker, now <= 21s);
+  }
+}
+
 TEST_F(StatisticsTest, ADaemonThatKeepsAMarkedGuestOutIsTheCause) {
   unanswered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
   for (Nanos now = 200ms; now <= 4s; now += 100ms) unanswered(model_at(now, Status::kHoldover));

@@ -121,9 +121,10 @@ def judge_audit(guest, side, walls):
 
 
 def has_drifted(guest, outage):
-    """Whether the clock surely got off by most of the bound that it had as the outage began.
+    """Whether the clock got off by the whole bound that it had as the outage began.
 
-    An exchange that finds it beyond that bound confirms nothing. A reading's bracket hides some of the error.
+    An exchange that finds it beyond that bound confirms nothing. A reading shows the error only to within its
+    bracket, so that must reach beyond the bound. A wide one always does, so it must also prove half of it.
     """
     span_ns = [str(guest.start_ns + round(second * 1e9)) for second in (outage.at, outage.until + UNSEEN)]
     readings = []
@@ -132,8 +133,8 @@ def has_drifted(guest, outage):
         records = (dict(zip(FIELDS, map(int, line.split()))) for line in listed.stdout.splitlines())
         readings += [record for record in records if record["kind"] == NOW and record["error"] < 10**9]
     first_bound = min((reading["error"] for reading in readings), default=0)
-    return any(max(-reading["offset"], reading["offset"] - reading["width"]) > first_bound / 2
-               for reading in readings)
+    brackets = ((reading["offset"] - reading["width"], reading["offset"]) for reading in readings)
+    return any(max(-low, high) > first_bound and max(low, -high) > first_bound / 2 for low, high in brackets)
 
 
 def judge_good(guest, at, until, said):

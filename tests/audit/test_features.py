@@ -141,9 +141,10 @@ def test_with_no_drift_only_an_outage_that_was_cut_short_may_be_unconfirmed(judg
     assert ("audit_knows" in found) == caught
 
 
-@pytest.mark.parametrize("drift_ns, caught", [(-300, False), (300, False), (200, True)])
-def test_an_outage_in_which_the_clock_drifted_may_be_unconfirmed(judge, drift_ns, caught):
-    first = [reading(tenth / 10, drift_ns * (tenth == 209)) for tenth in range(600)]
+@pytest.mark.parametrize("drift_ns, width, caught", [(-600, 0, False), (600, 0, False), (-300, 300, False),
+                                                     (-300, 0, True), (500, 0, True), (-200, 400, True)])
+def test_an_outage_in_which_the_clock_drifted_may_be_unconfirmed(judge, drift_ns, width, caught):
+    first = [reading(tenth / 10, drift_ns * (tenth == 209), width=width) for tenth in range(600)]
     stretch = {"since_utc_ns": 17e9, "until_utc_ns": 21e9, "verdict": "unknown", "cause": "unconfirmed"}
     answer = json.dumps({"code": 3, "verdict": "unknown", "guests": [{"stretches": [stretch]}]})
     events = [event("hang", 18, 21, process="host")]

@@ -43,6 +43,8 @@ struct alignas(4096) CeilingFile {
   // The last generation that a member found outside SYNCED, with its agent silent and no disruption. It tells
   // the agent that the margin ended before a marker that has no date.
   std::atomic<std::uint64_t> lapsed;
+  // A MetMarker. No member reads in a pause, so it tells the agent that it has been held up since.
+  std::atomic<std::uint64_t> met_marker;
   alignas(128) Latest latest;  // Apart, so that observers do not pay for its writes.
   alignas(256) CycleTable cycles;
   alignas(1024) BootId boot;                             // As in its page's header.

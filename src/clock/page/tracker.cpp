@@ -10,6 +10,7 @@
 
 #include "clock/page/consent.h"
 #include "clock/page/loan.h"
+#include "clock/page/met_marker.h"
 #include "clock/page/proc_text.h"
 
 namespace cotime::clock {
@@ -92,6 +93,16 @@ void note_any_lapse(const Files& files, const ClockSnapshot& seen) {
   auto& word = const_cast<std::atomic<std::uint64_t>&>(files.ceiling_file.lapsed);
   if (const std::uint64_t noted = peek(word); noted != seen.terms.generation)
     static_cast<void>(swap_unless_lost(word, noted, seen.terms.generation));
+}
+
+// The counter is read again, since a pause may have come between the snapshot's counter and its markers.
+void note_marker(const Files& files, const Markers& markers) {
+  if (!files.notes.shared.member) return;
+  auto& word = const_cast<std::atomic<std::uint64_t>&>(files.ceiling_file.met_marker);
+  if (const MetMarker noted{peek(word)}; !noted.names(markers)) {
+    const MetMarker met = MetMarker::of(markers, files.notes.shared.counter.now());
+    static_cast<void>(swap_unless_lost(word, noted.word, met.word));
+  }
 }
 
 // Whether the host's consent on the `next` page stood for the `lost` files. A region cannot say, since it may
@@ -196,7 +207,10 @@ Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& r
   const bool silent = std::chrono::abs(view.counter - terms.published_at) >= kSilence;
   if (!silent && view.markers == terms.markers) return Advice::kKeep;
   note_any_lapse(from, read.seen);
-  if (read.seen.verdict.disruption == Disruption::kMarker) wake_agent(from, view.counter);
+  if (read.seen.verdict.disruption == Disruption::kMarker) {
+    note_marker(from, view.markers);
+    wake_agent(from, view.counter);
+  }
 
   // An agent that starts after both its files were lost cannot reach them, but says so in the region.
   if (const std::uint64_t claimed = from.claim().page;

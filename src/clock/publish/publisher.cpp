@@ -1,6 +1,7 @@
 #include "clock/publish/publisher.h"
 
 #include "clock/page/epoch.h"
+#include "clock/page/met_marker.h"
 #include "clock/publish/saved_clock.h"
 #include "common/base/random.h"
 #include "protocol/transport/deadline_store.h"
@@ -410,6 +411,9 @@ Disruption Publisher::check() {
   const Disruption found = writer_->check();
   lapse_was_read_ = found != Disruption::kNone && files_->ceiling_file.lapsed == generation;
   catch_up();
+  marker_was_met_ = found == Disruption::kMarker
+                        ? MetMarker{files_->ceiling_file.met_marker}.age(markers_, counter_.now())
+                        : Nanos{};
   caught_up_ = true;
   if (unreported_ == Disruption::kNone) unreported_ = found;
   has_checked_ = !stranded_ && !writer_->lost();

@@ -50,6 +50,8 @@ class Publisher {
 
   // True if a member had read beyond the margin before the disruption that check() last found.
   [[nodiscard]] bool lapse_was_read() const { return lapse_was_read_; }
+  // How long before that check a member had met the marker that it found, or 0.
+  [[nodiscard]] Nanos marker_was_met() const { return marker_was_met_; }
 
   // Of the epoch in force. Its consent ends with that epoch, unless lost files end it.
   [[nodiscard]] const EpochNote& note() const { return shown_note_; }
@@ -158,6 +160,7 @@ class Publisher {
   std::optional<Stretch> retracted_;
   bool has_checked_ = false;
   bool lapse_was_read_ = false;
+  Nanos marker_was_met_{};
   bool calls_for_mending_ = false;
 };
 

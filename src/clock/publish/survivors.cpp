@@ -103,7 +103,10 @@ Survivors::Survivors(fs::path page, std::uint64_t boot, const Sources& sources)
 bool Survivors::are_possible(const Files& next, bool was_here, bool was_set) {
   will_ask_record_ = false;
   // This is each guest's first start, so in a crowd it must not walk the folder of regions.
-  if (!was_here && !was_set) return can_search_ && !sources_.in_vm && regions::lists_as_lost(sources_.region);
+  if (!was_here && !was_set) {
+    will_ask_record_ = !sources_.in_vm && regions::lists_as_lost(sources_.region);
+    return will_ask_record_;
+  }
   // Every handle has a region too, and the daemon notes when the last has left a lost one.
   if (!sources_.in_vm) {
     const regions::ListedFiles listed{sources_.region.parent_path()};

@@ -27,4 +27,18 @@ namespace cotime::platform {
   return false;
 }
 
+// A *visitor* is a command that has the file only for a look. It says so by a lock far beyond the file's end,
+// which lasts as long as its mapping does.
+constexpr off_t kVisitorsByte = off_t{1} << 40;
+
+inline void note_visit(const Descriptor& file) {
+  struct flock range{.l_type = F_RDLCK, .l_start = kVisitorsByte, .l_len = 1};
+  ::fcntl(file.get(), F_OFD_SETLK, &range);
+}
+
+[[nodiscard]] inline bool has_visitor(const Descriptor& file) {
+  struct flock range{.l_type = F_WRLCK, .l_start = kVisitorsByte, .l_len = 1};
+  return ::fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
+}
+
 }  // namespace cotime::platform

@@ -22,7 +22,7 @@ namespace {
 constexpr int kReportsOfAnOrphan = 2;
 // Several rounds at the slowest rate. The mapping keeps the deleted file's memory until then.
 constexpr std::chrono::seconds kSilenceOfAStoppedGuest{5};
-// A command such as `status` has a region for a moment too.
+// Others than our commands, such as a QEMU that is ending, have a region for a moment too.
 constexpr std::chrono::seconds kLongestVisit{1};
 // A launch that gets no region changes nothing in the folder.
 constexpr std::chrono::seconds kLaunchPollPeriod{5};
@@ -113,7 +113,7 @@ bool Orphans::may_have_more() const {
 }
 
 void Orphans::follow(std::vector<GuestView> present, std::set<std::string> refused,
-                     const std::set<std::string>& stranded) {
+                     const std::map<std::string, bool>& stranded) {
   const auto now = std::chrono::steady_clock::now();
   const std::set<std::string> names = names_of(present);
   if (present.empty() && !refused.empty()) monitor::note_all_refused(regions_);
@@ -161,11 +161,12 @@ void Orphans::add_departed(GuestView view, std::chrono::steady_clock::time_point
   departed_.push_back({.view = view, .report = report_in(view), .heard = now});
 }
 
-void Orphans::update_departed(std::set<std::string> unended, const std::set<std::string>& stranded,
+void Orphans::update_departed(std::set<std::string> unended, const std::map<std::string, bool>& stranded,
                               std::chrono::steady_clock::time_point now) {
   for (Departed& guest : departed_) {
     guest.unended = unended.erase(guest.view.name) > 0;
     guest.held = stranded.contains(guest.view.name);
+    if (guest.held && !guest.stranded && stranded.at(guest.view.name)) guest.left = now;
     guest.stranded = guest.held && now - guest.left > kLongestVisit;
     guest.follow_reports(now);
   }

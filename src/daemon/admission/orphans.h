@@ -7,6 +7,7 @@
 #include <chrono>
 #include <filesystem>
 #include <future>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -26,7 +27,7 @@ class Orphans {
 
   // On the main thread, several times a second.
   void follow(std::vector<GuestView> present, std::set<std::string> refused,
-              const std::set<std::string>& stranded);
+              const std::map<std::string, bool>& stranded);
 
   // For any thread: those guests, and the orphans that have other names.
   [[nodiscard]] std::vector<GuestView> added_to(std::vector<GuestView> present) const;
@@ -42,8 +43,8 @@ class Orphans {
     std::chrono::steady_clock::time_point heard;
     bool unended = false;  // The hook has not seen its VM end, or its entry is still in the folder.
     bool held = false;
-    bool stranded = false;  // It has been held for longer than a visit.
-    std::chrono::steady_clock::time_point left = heard;
+    bool stranded = false;                               // It has been held for longer than a visit.
+    std::chrono::steady_clock::time_point left = heard;  // Or had its last visitor.
 
     [[nodiscard]] bool runs_on() const;
     [[nodiscard]] bool has_ended(std::chrono::steady_clock::time_point now) const;
@@ -56,7 +57,7 @@ class Orphans {
   [[nodiscard]] std::set<std::string> find_unended(std::set<std::string> refused,
                                                    const std::set<std::string>& served) const;
   void add_departed(GuestView view, std::chrono::steady_clock::time_point now);
-  void update_departed(std::set<std::string> unended, const std::set<std::string>& stranded,
+  void update_departed(std::set<std::string> unended, const std::map<std::string, bool>& stranded,
                        std::chrono::steady_clock::time_point now);
   void write_note();
 

@@ -51,7 +51,7 @@ class RegionFolder {
   // The guests that have an entry in the folder, and are not served.
   [[nodiscard]] std::set<std::string> refused() const;
   // The guests that have no entry, but still map a region that was deleted.
-  [[nodiscard]] std::set<std::string> stranded() const { return holders_.stranded(); }
+  [[nodiscard]] std::map<std::string, bool> stranded() const { return holders_.stranded(); }
 
  private:
   struct Changes {

@@ -102,6 +102,7 @@ void RegionHolders::follow(regions::AllowList& record) {
     // One that is only cut short may be opened at any moment.
     const bool is_named = platform::is_same_file(platform::facts_of(member.mapping->path()),
                                                  platform::facts_of(*files_.at(member.serial)));
+    lost->is_visited = platform::has_visitor(*files_.at(member.serial));
     const std::optional<bool> held = is_named ? true : is_held(member);
     if (held == true) {
       ++lost;
@@ -123,10 +124,10 @@ void RegionHolders::follow(regions::AllowList& record) {
   for (const Member& member : freed) record.clear_guest(*member.mapping);
 }
 
-std::set<std::string> RegionHolders::stranded() const {
-  std::set<std::string> names;
+std::map<std::string, bool> RegionHolders::stranded() const {
+  std::map<std::string, bool> names;
   for (const Lost& lost : lost_) {
-    if (!lost.had_notice) names.insert(lost.member.name);
+    if (!lost.had_notice) names.try_emplace(lost.member.name, true).first->second &= lost.is_visited;
   }
   return names;
 }

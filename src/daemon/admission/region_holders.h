@@ -7,7 +7,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -44,13 +43,15 @@ class RegionHolders {
   void enter_losses(regions::AllowList& record) const;
   void follow(regions::AllowList& record);
 
-  // The guests whose regions were deleted with no notice, and are still held.
-  [[nodiscard]] std::set<std::string> stranded() const;
+  // The guests whose regions were deleted with no notice, and are still held. Each has whether a visitor is
+  // among the holders, so that the others may be none.
+  [[nodiscard]] std::map<std::string, bool> stranded() const;
 
  private:
   struct Lost {
     Member member;
     bool had_notice = false;
+    bool is_visited = false;
   };
 
   // Whether each lost region of that guest's that was ever served is in `lost_`, or has been found free.

@@ -88,6 +88,11 @@ void ReferenceMonitor::poll(records::HostInfo& info, const PortTable& port_table
   trouble_is_ahead_ = trouble_ == ReferenceState::kSuspended && !news.resumed;
 
   Reference::News& told = reference_.news();
+  // Responders answer a trouble with an alarm, which says that readings were wrong unless one is held
+  // already.
+  if (trouble_is_ahead_) {
+    for (const Member& member : port_table.members) tell(member);
+  }
   if (trouble_ != ReferenceState::kFine) told.tell_of(trouble_);
   told.timescale = info.timescale = timescale_.id();
   // This dismisses a standby on other terms, before any guest hears of the new ones.

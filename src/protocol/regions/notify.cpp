@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "common/platform/lease.h"
 #include "protocol/records/claim.h"
 #include "protocol/regions/folder_lock.h"
 #include "protocol/regions/ownership.h"
@@ -21,7 +22,7 @@ using platform::Descriptor;
 
 // True if an agent has ended the page of the region before this one, so that its readers need no marker.
 bool is_followed(const fs::path& file) try {
-  const platform::Mapping region = map_unchecked<transport::GuestRegion>(file, Access::kRead);
+  const platform::Mapping region = map_unchecked<transport::GuestRegion>(file, Access::kRead, Stay::kVisit);
   const auto& claim = region.as<records::Claim>(records::kClaimOffset);
   return claim.took_over == region.inode();
 } catch (const std::runtime_error&) {
@@ -43,7 +44,9 @@ class Round {
     for (const std::string& guest : guests) {
       const fs::path path = guest_path(sought_.folder, guest);
       try {
-        const std::string shortfall = tell_file(guest, open_entry(path, Access::kWrite), turn, false);
+        const Descriptor file = open_entry(path, Access::kWrite);
+        platform::note_visit(file);
+        const std::string shortfall = tell_file(guest, file, turn, false);
         if (!shortfall.empty()) told.fail(kExitCheckFailed, fmt::format("{}: {}", guest, shortfall));
       } catch (const std::system_error& error) {
         if (error.code() == std::errc::no_such_file_or_directory) {

@@ -9,6 +9,7 @@
 
 #include "common/base/errors.h"
 #include "common/platform/file_facts.h"
+#include "common/platform/lease.h"
 #include "protocol/transport/identity.h"
 
 namespace cotime::regions {
@@ -169,10 +170,11 @@ bool is_guest_region(const platform::Descriptor& file) {
 }
 
 template <class Region>
-platform::Mapping map_unchecked(const std::filesystem::path& path, platform::Access access) {
+platform::Mapping map_unchecked(const std::filesystem::path& path, platform::Access access, Stay stay) {
   if (std::error_code error; is_character_file(symlink_status(path, error)))
     return {path, access, sizeof(Region)};
   const platform::Descriptor file = open_entry(path, access);
+  if (stay == Stay::kVisit) platform::note_visit(file);
   if (access == platform::Access::kWrite) label_carrier(file);
   return {file, path, access, sizeof(Region), region_offset(platform::facts_of(file))};
 }
@@ -191,7 +193,7 @@ void check_header(const transport::RegionHeader& header, const std::filesystem::
 
 template <class Region>
 platform::Mapping map_region(const std::filesystem::path& path, platform::Access access) {
-  platform::Mapping mapping = map_unchecked<Region>(path, access);
+  platform::Mapping mapping = map_unchecked<Region>(path, access, Stay::kVisit);
   check_header<Region>(mapping.as<Region>().header, path);
   return mapping;
 }
@@ -204,9 +206,9 @@ template bool has_magic<transport::RingRegion>(const platform::Descriptor&);
 template bool has_magic<transport::GuestRegion>(const platform::Descriptor&);
 template bool is_cut_short<transport::GuestRegion>(const platform::Descriptor&);
 template platform::Mapping map_unchecked<transport::RingRegion>(const std::filesystem::path&,
-                                                                platform::Access);
+                                                                platform::Access, Stay);
 template platform::Mapping map_unchecked<transport::GuestRegion>(const std::filesystem::path&,
-                                                                 platform::Access);
+                                                                 platform::Access, Stay);
 template bool is_cut_short<transport::RingRegion>(const std::filesystem::path&);
 template bool is_cut_short<transport::GuestRegion>(const std::filesystem::path&);
 template void check_header<transport::RingRegion>(const transport::RegionHeader&,

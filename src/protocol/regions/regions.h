@@ -108,11 +108,15 @@ template <class Region>
 template <class Region>
 void check_header(const transport::RegionHeader& header, const std::filesystem::path& path);
 
+// The daemon does not take a visitor for a guest that runs on after its region was deleted.
+enum class Stay : std::uint8_t { kLasting, kVisit };
+
 // Maps a region on any carrier, whatever its header says. The path may be a device, but not a link.
 template <class Region>
-[[nodiscard]] platform::Mapping map_unchecked(const std::filesystem::path& path, platform::Access access);
+[[nodiscard]] platform::Mapping map_unchecked(const std::filesystem::path& path, platform::Access access,
+                                              Stay stay = Stay::kLasting);
 
-// Maps a region and checks its header. Use `.as<Region>()` on the result.
+// Maps a region for a visit, and checks its header. Use `.as<Region>()` on the result.
 template <class Region>
 [[nodiscard]] platform::Mapping map_region(const std::filesystem::path& path, platform::Access access);
 

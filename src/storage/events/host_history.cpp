@@ -30,7 +30,7 @@ GuestSnapshot snapshot_of(const fs::path& region) try {
       report && !clock::names_timescale(report->epoch, snapshot.now.timescale))
     snapshot.on_reports_timescale =
         Handover(region.parent_path()).last_timescales().time_on(report->epoch, snapshot.now);
-  return snapshot.now.reference ? snapshot : GuestSnapshot{};
+  return snapshot.now.reference && !snapshot.was_synced_elsewhere() ? snapshot : GuestSnapshot{};
 } catch (const std::runtime_error&) {
   return {};  // It has no region that can be read, so its log is all there is.
 }

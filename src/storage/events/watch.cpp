@@ -90,6 +90,12 @@ Reason GuestSnapshot::presumed() const {
   return now.reference >= condition.report->synced_until ? Reason::kAgentSilent : Reason::kNone;
 }
 
+bool GuestSnapshot::was_synced_elsewhere() const {
+  return condition.report && static_cast<State>(condition.report->status) == State::kSynced &&
+         now.reference && !clock::names_timescale(condition.report->epoch, now.timescale) &&
+         !on_reports_timescale;
+}
+
 GuestSample GuestSnapshot::sample(bool region_is_deleted) const {
   if (!condition.report) return {};
   const bool is_lost = region_is_deleted && condition.alarmed;

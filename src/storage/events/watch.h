@@ -24,6 +24,8 @@ struct GuestSnapshot {
 
   // Why readers have left the SYNCED of the report, if they have.
   [[nodiscard]] Reason presumed() const;
+  // The report is SYNCED on a timescale that this host has never had, so it came with a copy of the region.
+  [[nodiscard]] bool was_synced_elsewhere() const;
   [[nodiscard]] GuestSample sample(bool region_is_deleted = false) const;
 
   monitor::Condition condition;

@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from rig import PREFIX, cotime, wait_for
 from stopped_thread import stopped
@@ -426,6 +427,24 @@ def test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost(plant, lo
         plant.clock("press").unlink()
     guest.start_agent("SYNCED")
     assert guest.status()["oscillator"] == "refuted"
+
+
+@known_bug("lost-file-forgets-a-refutation")
+def test_a_refuted_shared_oscillator_stays_refuted_when_every_file_is_lost(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press", "--oscillator", "shared")
+    guest.kill_agent()
+    guest.jump(SECOND // 10)
+    guest.start_agent("SYNCED")
+    wait_for(lambda: guest.status()["oscillator"] == "refuted", 20, "contradiction")
+    wait_for((plant.folder / "press/press.failed-assumptions").exists, 20, "note")
+    guest.kill_agent()
+    shutil.rmtree(plant.folder / "press")
+    for file in guest.region, *plant.folder.glob("press.clock*"):
+        file.unlink()
+    guest.start_agent("SYNCED")
+    with the_bug():
+        assert guest.status()["oscillator"] == "refuted"
 
 
 def test_a_restart_just_after_a_handover_keeps_the_evidence(plant):

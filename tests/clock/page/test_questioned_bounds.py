@@ -1,9 +1,13 @@
 """Bounds that end with no exchange to confirm them, and the age of the last exchange."""
 
 import ctypes
+import json
+import subprocess
+from datetime import datetime, timezone
 
 import pytest
-from rig import wait_for
+from known_bug import known_bug, the_bug
+from rig import PREFIX, wait_for
 from test_faults_together import LIBRARY, SECOND, SYNCED, UNBOUNDED, Guest, Reading
 
 
@@ -99,6 +103,28 @@ def test_a_jump_is_found_wrong_though_a_file_is_lost_with_no_agent(plant, lost, 
     for each in lost.split("_and_"):
         {"page": page, "ceiling": page.with_suffix(".clock.ceiling"), "region": guest.region}[each].unlink()
     assert is_found_wrong_on_the_next_page(plant, guest) == (jump != 0)
+
+
+@known_bug("lost-page-hides-a-wrong-stretch")
+@pytest.mark.parametrize("hidden_by", ["a marker", "the loss of page and region"])
+def test_a_jump_that_may_have_been_marked_is_found_wrong(plant, hidden_by):
+    guest = in_an_outage(plant)
+    guest.kill_agent()
+    guest.jump(SECOND // 1000)
+    moment = f"{datetime.now(timezone.utc):%FT%T.%f}Z"
+    assert guest.now().error_ns < SECOND // 2000
+    if hidden_by == "a marker":
+        guest.mark()
+    else:
+        guest.region.unlink()
+        plant.clock(guest.name).unlink()
+    is_found = is_found_wrong_on_the_next_page(plant, guest)
+    for place in (guest.name, "--regions", plant.regions), ("--state", plant.folder / guest.name):
+        audit = subprocess.run([PREFIX / "bin/cotime", "audit", *place, "--since", moment, "--until", moment,
+                                "--json"], stdout=subprocess.PIPE, check=False)
+        assert json.loads(audit.stdout)["verdict"] in ("bad", "unknown")
+    with the_bug():
+        assert is_found
 
 
 def test_a_marked_jump_is_not_found_wrong_after_the_page_is_lost(plant):

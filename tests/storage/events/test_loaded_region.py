@@ -4,7 +4,6 @@ import json
 import subprocess
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import PREFIX, wait_for
 
 CLAIM_OFFSET = 64
@@ -73,13 +72,13 @@ def test_a_load_over_a_guest_that_was_synced_here_is_logged_as_its_end(plant, lo
     assert "region_deleted" not in wait_for(log.read_text, 60, "line")
 
 
-@known_bug("failed-load-is-logged-as-a-dropout")
 def test_a_daemon_that_starts_during_the_load_logs_no_fault_either(plant, load):
     plant.kill(plant.daemon)
     load("press")
     start_receiver(plant)
     boot_and_be_seen(plant, "lathe")
-    wait_for((plant.folder / "receiver/events/guest-press/events.jsonl").read_text, 60, "line")
+    assert plant.hosts_log("press") == []  # The command looks at the region too.
+    plant.on_host("provision", "press", "--remove")
+    boot_and_be_seen(plant, "drill")
     assert good_time_of_press(plant) == [0]
-    with the_bug():
-        assert all(line["planned"] for line in plant.hosts_log("press"))
+    assert all(line["planned"] for line in plant.hosts_log("press"))

@@ -145,6 +145,23 @@ def test_a_reading_on_a_file_that_comes_back_before_the_agent_is_not_good(plant,
     assert audit(moment, moment, *places[0])["verdict"] == "bad"
 
 
+@pytest.mark.parametrize(("runs", "cause"), [(True, "agent_held_up"), (False, "marker")])
+def test_a_marker_excuses_an_agent_only_if_the_whole_guest_was_paused(plant, runs, cause):
+    plant.start_daemon()
+    plant.boot("press")
+    read = idle_application(plant)
+    plant.agents["press"].send_signal(signal.SIGSTOP)
+    os.waitpid(plant.agents["press"].pid, os.WUNTRACED)
+    plant.on_host("mark", "press")
+    if runs:
+        assert not read()[1]
+    time.sleep(3.5)
+    assert not read()[1]
+    plant.agents["press"].send_signal(signal.SIGCONT)
+    [line] = wait_for(lambda: [line for line in plant.hosts_log() if not line["goes_on"]], 20, "its end")
+    assert line["cause"] == cause
+
+
 def test_root_finds_out_when_the_last_such_application_has_gone(plant):
     require(os.geteuid() == 0 and not has_container(), "a view of every process")
     plant.start_daemon()
@@ -309,6 +326,17 @@ def test_a_relaunch_beside_a_late_daemon_is_not_good_while_the_region_is_held(pl
         assert wait_until_judged(guest.host) == ["old_page"]
 
 
+def test_an_agent_that_cannot_search_doubts_a_lost_region_though_its_state_is_lost_too(plant: Plant) -> None:
+    guest = Relaunched(plant)
+    good_moment(guest.host)
+    with guest.region.open():
+        guest.shut_down()
+        shutil.rmtree(plant.folder / "guest")
+        guest.relaunch_on_a_new_region()
+        assert wait_until_judged(guest.host) == ["old_page"]
+    good_moment(guest.host)
+
+
 def test_a_relaunch_is_good_beside_a_record_that_began_late(plant: Plant) -> None:
     guest = Relaunched(plant)
     good_moment(guest.host)
@@ -357,6 +385,12 @@ def test_a_guest_that_was_wholly_removed_in_an_outage_begins_as_a_new_one(plant:
     shutil.rmtree(plant.folder / "guest")
     guest.relaunch_on_a_new_region()
     guest.start_daemon()
+    # Every file is as it would be if an application had outlived them all.
+    assert wait_until_judged(guest.host) == ["old_page"]
+    plant.kill(guest.agent)
+    [stand_in] = plant.folder.glob("clock.old-*")
+    stand_in.unlink()
+    guest.launch(plant.folder / "clock")
     good_moment(guest.host)
     assert epoch() == first
 

@@ -1,10 +1,12 @@
 """The host's log gives what really happened, and nothing that did not."""
 
 import json
+import os
 import signal
 import subprocess
 import time
 import urllib.request
+from pathlib import Path
 
 import pytest
 from logged_guests import boot_as_a_vm, ended, logged
@@ -124,6 +126,25 @@ def test_a_paused_vm_with_no_record_of_its_launch_has_not_stopped(plant, host):
     assert host.has_series()
     plant.kill(plant.agents["press"])
     wait_for(lambda: not host.has_series(), 20, "end of the series")
+
+
+def test_a_command_that_is_held_up_makes_no_shutdown_a_deletion(plant, host):
+    def is_caught_with_the_region():
+        status.send_signal(signal.SIGSTOP)
+        os.waitpid(status.pid, os.WUNTRACED)
+        return str(host.region) in Path(f"/proc/{status.pid}/maps").read_text() or status.send_signal(
+            signal.SIGCONT)
+
+    host.record.unlink()
+    plant.kill(plant.agents["press"])  # The command now waits for a heartbeat, with the region mapped.
+    status = plant.start(PREFIX / "bin/cotime", "status", "--watch", "--interval", 0.1, "--regions",
+                         plant.regions, stdout=subprocess.DEVNULL)
+    wait_for(is_caught_with_the_region, 60, "visit")
+    host.region.unlink()
+    time.sleep(3.5)  # Longer than anybody else may have the region, and than the log's next look.
+    plant.kill(status)
+    wait_for(lambda: "guest_stopped" in host.causes(), 20, "stop")
+    assert "region_deleted" not in host.causes()
 
 
 def test_a_lower_steering_limit_is_a_change_of_the_reference(plant):
