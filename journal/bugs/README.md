@@ -40,6 +40,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [On a slow path, a daemon that is often away keeps SYNCED from lasting](slow-path-and-absent-daemon-enter-late.md) | **open** |
 | [Guests that seldom meet the daemon need over 3 s](stalled-crowd-enters-late.md) | **open** |
 | [A clock that has just entered SYNCED can overshoot if exchanges stop](synced-clock-runs-at-a-wide-middle.md) | **open** |
+| [A refuted shared oscillator is trusted again after a file is lost while the agent is down](lost-file-forgets-a-refutation.md) | **open** |
 | [A clock inside a wide proof can drift through the truth](clock-drifts-through-a-wide-proof.md) | **proved limit** |
 | [A large step of the rate takes readings further than a round trip from their bound](large-step-of-rate-outruns-a-round-trip.md) | **proved limit**, which the promises now state |
 | [A long outage that begins just after a recovery's first round makes SYNCED late](long-outage-in-a-recovery-enters-late.md) | **open** |
@@ -60,7 +61,6 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [After a pause, a late model lifted the clock past the truth](late-model-lifts-a-clock-past-the-truth.md) | fixed |
 | [A late model can pull a clock back through the truth](late-model-pulls-a-clock-back.md) | fixed |
 | [A clock ran 104 µs short of half speed](late-publication-stalls-a-slew.md) | fixed |
-| [A refuted shared oscillator is trusted again after a file is lost while the agent is down](lost-file-forgets-a-refutation.md) | fixed |
 | [On a path where quick exchanges are rare, SYNCED could take over 3 s](lucky-path-enters-late.md) | fixed |
 | [A marked jump during a handover refuted a shared oscillator](marked-jump-in-a-handover-refutes-the-line.md) | fixed |
 | [A marked jump back could refute a shared oscillator](marked-jump-refutes-the-line.md) | fixed |
@@ -536,12 +536,11 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
-| [A pause in a guest's first second makes SYNCED time bad](early-pause-stretches-a-boot.md) | **open** |
-| [A load that fails is logged as a dropout](failed-load-is-logged-as-a-dropout.md) | **open** |
 | [`audit` said good for a reading that followed a lost page](audit-misses-a-late-follower.md) | **open** |
 | [`audit` says good while an observer that had read ahead has no bound](audit-misses-an-observer-that-read-ahead.md) | **open** |
 | [A host stays unknown after a VM with a deleted region has ended](ended-vm-keeps-its-host-unknown.md) | **open** |
 | [A file that was lost and put back left no trace, so the audit said good](file-that-is-put-back-is-audited-good.md) | **open** |
+| [A page that is lost with no agent hides a wrong stretch](lost-page-hides-a-wrong-stretch.md) | **proved limit** |
 | [A host was good while one of its VMs had no region](host-is-good-beside-a-vm-with-no-region.md) | **proved limit** |
 | [A marked jump is logged as `found_wrong` if its marker is lost with the region](lost-marker-is-found-wrong.md) | **open** |
 | [A reboot that repeats dates hides the end of the last boot](reboot-repeats-unwatched-dates.md) | **open** |
@@ -562,6 +561,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A dropout went on for ever after its guest had left](dropout-outlives-its-guest.md) | fixed |
 | [The agent's dates left out readings that were not SYNCED](dropouts-that-the-agent-misdated.md) | fixed |
 | [`audit` said good if the agent died just as it first set the clock](early-kill-hides-a-lost-page.md) | fixed |
+| [A pause in a guest's first second makes SYNCED time bad](early-pause-stretches-a-boot.md) | fixed |
 | [The audit invented 2 ms of wrong readings](empty-wrong-stretch-is-moved.md) | fixed |
 | [The host dated an ended dropout late by a later pause](ended-dropout-is-dated-late.md) | fixed |
 | [After a full disk, the log had some events twice](event-logged-twice.md) | fixed |
@@ -576,6 +576,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [`cotime events` denied the dropouts of a day that was asked for by its date](events-takes-a-day-for-its-midnight.md) | fixed |
 | [`cotime events` waited for ever for a disk that hangs](events-waits-for-a-hung-disk.md) | fixed |
 | [Retries on a failing disk push the flushed events out of the log](failed-flushes-wipe-the-log.md) | fixed |
+| [A load that fails is logged as a dropout](failed-load-is-logged-as-a-dropout.md) | fixed |
 | [A full or read-only disk gave the host an all-clear](failing-disk-gives-an-all-clear.md) | fixed |
 | [A fault just before a new launch under the same name is not in the host's log](fault-before-a-relaunch-vanishes.md) | fixed |
 | [A fault just before a guest's stop was logged as part of the plan](fault-before-a-stop-vanishes.md) | fixed |
@@ -588,6 +589,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A guest that left during an outage was left out of the host's audit](guest-that-left-in-an-outage-is-left-out.md) | fixed |
 | [A held clock dated its dropout late, and a guest's `events` cleared the start](held-clock-dates-its-dropout-late.md) | fixed |
 | [The time outside SYNCED left out a held clock's wait](held-clock-shortens-the-time-outside.md) | fixed |
+| [An agent that hung just after a marker left its dropout planned](held-up-agent-passes-for-a-pause.md) | fixed |
 | [A host's boot deleted the logs of all but 256 guests](host-boot-deletes-histories.md) | fixed |
 | [The host's log left out wrong stretches and lost events without a word](host-log-has-silent-gaps.md) | fixed |
 | [An agent that is killed while it writes its report loses the guest's counts](kill-in-a-report-resets-the-counts.md) | fixed |
@@ -596,7 +598,6 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A leap of the counter is booked as an outage of its own length](leap-is-booked-as-an-outage.md) | fixed |
 | [A change of settings under `tai` calls right readings wrong](leaving-tai-is-found-wrong.md) | fixed |
 | [A page that is lost with no agent books the whole uptime as time outside SYNCED](lost-page-books-the-uptime.md) | fixed |
-| [A page that is lost with no agent hides a wrong stretch](lost-page-hides-a-wrong-stretch.md) | fixed |
 | [After a page is lost with no agent, the guest's log tells of changes that never happened](lost-page-is-logged-as-a-proved-bound.md) | fixed |
 | [A page that is lost while no agent runs is logged as a reboot](lost-page-is-logged-as-a-reboot.md) | fixed |
 | [A dropout was listed twice after an upgrade of the daemon from 0.3.0](lost-page-listed-twice.md) | fixed |
@@ -643,6 +644,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Guests that shared a state folder rotated their log away](shared-log-is-rotated-away.md) | fixed |
 | [`22:00-06:00` was read as one time](shift-passes-for-a-zone.md) | fixed |
 | [A plain shutdown was sometimes logged as `reference_broke`](shutdown-blames-the-reference.md) | fixed |
+| [A clean move was logged as `region_deleted` if a command on the host was held up](slow-command-makes-a-shutdown-unplanned.md) | fixed |
+| [A sleep hook that was held up made every guest log right readings as wrong](slow-sleep-hook-calls-readings-wrong.md) | fixed |
 | [After the way back and a second upgrade, a dropout that had ended goes on for ever](stale-backlog-reopens-a-dropout.md) | fixed |
 | [Four wrong dates, lengths and causes in the agent's report](statistics-count-what-readers-never-had.md) | fixed |
 | [A stop just after a lost page left that loss uncounted](stop-after-a-lost-page-is-good.md) | fixed |
