@@ -72,6 +72,7 @@ class Chronyd(Service):
             struct.pack_into(">I", reply, 28, source_id(now))
             struct.pack_into(">H", reply, 52, STRATUM)
             struct.pack_into(">I", reply, 72, 1 << 16)
+            struct.pack_into(">I", reply, 96, 1 << 17)  # A dispersion that covers that offset.
         elif kind == 6:
             struct.pack_into(">I", reply, 52, 64)  # So many samples show that its first steps are over.
         else:
