@@ -32,4 +32,18 @@ chronyd does not tell whether `makestep` still applies.
 | Read `makestep` from its files | The daemon would have to run chronyd or follow its includes, and would still lack the count |
 | **40 samples, or 160 s of them, and an offset within 100 µs or the root distance** | Chosen. `sourcestats` gives both figures at once for a chronyd that has run for long. The root distance keeps a host on distant servers from waiting for ever |
 
-A reference clock has too little noise to cause a late step, so it needs only the offset. The wait is not repeated when a source is lost, since that must cost no cycle.
+A reference clock has too little noise to cause a late step, so it needs no count of samples. The wait is not repeated when a source is lost, since that must cost no cycle.
+
+## What the first form missed
+
+A tester of these fixes found five faults in them within twenty minutes. The model had none of them, since its chronyd had no samples that could age, and its questions took no time.
+
+| fault | cure |
+|---|---|
+| ptp4l stepped the card, and chronyd's sample from before that was small too. TAI was SYNCED and 0.2 s off for 17 to 31 s | chronyd's sample must have begun after ptp4l locked, by its age and its poll |
+| The card's readings stopped, and GLOBAL stayed for eight polls, which was 32 s | There is no estimate after two polls. The same case then took 7 s. At a poll of 16 s it still takes over 30 |
+| A sound chronyd that could not be asked kept TAI from ever being SYNCED | 160 s of the kernel's word stand in for its answer |
+| So did `time_source = "chronyd"` beside `cmdport 0`, since that setting had always dropped the deputy | It keeps the deputy |
+| Beside a hung chronyd each round took over a second, which passed for a stall. So an inherited estimate never ended | Only the time between two rounds counts |
+
+The tests are `CopiedCard` and `FirstSteps` in tests/daemon/utc/first_steps_test.cpp, `ErrorEstimate` in api_test.cpp, and the deputy's test in test_chronyd.py.

@@ -16,6 +16,7 @@ using records::TimeSource;
 // samples at PTP's default rate.
 constexpr Nanos kEstimateCovers = 8s;
 constexpr Nanos kLongestGapInQuestions = 1s;
+constexpr Nanos kLongestFailover = 8s;
 
 bool follows(const TimeSource& source) { return source.state == SourceState::kFollowing; }
 
@@ -23,6 +24,15 @@ bool follows(const TimeSource& source) { return source.state == SourceState::kFo
 bool is_named_as_card(const ChronyReport& chronyd) {
   const std::uint64_t start = chronyd.source.id >> 8;
   return start == ('P' << 16 | 'T' << 8 | 'P') || start == ('P' << 16 | 'H' << 8 | 'C');
+}
+
+Nanos poll_of(const ChronyReport& chronyd) {
+  return std::chrono::seconds{1 << std::clamp<int>(chronyd.poll, 0, 24)};
+}
+
+// The first reading in chronyd's last sample is no older.
+Nanos sample_began(const ChronyReport& chronyd, Nanos now) {
+  return now - std::chrono::seconds{chronyd.sample_age_s} - 1s - poll_of(chronyd);
 }
 
 double size_of(Nanos span) { return std::abs(real(span)); }
@@ -36,14 +46,14 @@ SourceQuality grandmaster_of(const PtpAnswer& ptp4l) {
 // IEC 61850-9-2 has a publisher go on through a failover, for as long as its error fits. The clock then runs
 // at its servo's last rate, which is off by no more than that servo steers.
 std::optional<SourceQuality> held_over(SourceQuality last, Nanos since, double limit_ppm) {
-  constexpr Nanos kLongest = 8s;
   constexpr double kNtpsDriftPpm = 15;  // What NTP allows a clock that is left alone.
   const std::int64_t units =
       last.held_over + (since + SourceQuality::kHoldoverUnit - 1ns) / SourceQuality::kHoldoverUnit;
   const double error_ns =
       last.unproved_error_ns + std::ceil(real(since) * (limit_ppm > 0 ? limit_ppm : kNtpsDriftPpm) / 1e6);
   if (last.grandmaster == 0 || last.unproved_error_ns == 0 ||
-      units * SourceQuality::kHoldoverUnit > kLongest || error_ns > std::numeric_limits<std::uint32_t>::max())
+      units * SourceQuality::kHoldoverUnit > kLongestFailover ||
+      error_ns > std::numeric_limits<std::uint32_t>::max())
     return std::nullopt;
   last.held_over = static_cast<std::uint8_t>(units);
   last.unproved_error_ns = static_cast<std::uint32_t>(error_ns);
@@ -60,6 +70,7 @@ struct SourceJudge::Chain {
   Nanos offset{};  // Of the link that is farthest off.
   Nanos doubt{};   // An offset within this may be the network's.
   bool may_step = false;
+  std::optional<Nanos> card_read{};  // When chronyd began its last sample of ptp4l's card.
 
   static Chain broken(SourceState state, SourceProgram program, bool has_chronyd) {
     return {.source = {state, program}, .has_chronyd = has_chronyd};
@@ -103,12 +114,17 @@ struct SourceJudge::Chain {
 };
 
 SourceJudge::Chain SourceJudge::chain_of(const Links& links, Nanos now) {
-  const auto& [kernel, chronyd, ptp4l, is_timemasters] = links;
+  const auto& [kernel, chronyd, ptp4l, is_timemasters, took] = links;
   if (chronyd && follows(chronyd->source) &&
       (chronyd->is_reference_clock || !prefers_ptp4l_ || !kernel.may_be_linuxptps())) {
     chronyd_steered_ = now;
-    return chronyd->is_reference_clock && ptp4l ? Chain::through(*chronyd, *ptp4l, is_timemasters)
-                                                : Chain::of(*chronyd);
+    if (!chronyd->is_reference_clock || !ptp4l) return Chain::of(*chronyd);
+    Chain chain = Chain::through(*chronyd, *ptp4l, is_timemasters);
+    chain.card_read = sample_began(*chronyd, now);
+    // chronyd gives a reference clock up only after eight polls.
+    const bool is_overdue = std::chrono::seconds{chronyd->sample_age_s} > 2 * poll_of(*chronyd);
+    if (is_overdue || *chain.card_read < card_may_step_) chain.error_ns.reset();
+    return chain;
   }
   // A precise chronyd leaves the same word as linuxptp. The kernel counts its age in whole seconds.
   const bool linuxptp_keeps_clock =
@@ -121,6 +137,34 @@ SourceJudge::Chain SourceJudge::chain_of(const Links& links, Nanos now) {
   return Chain::broken(chronyd->source.state, SourceProgram::kChronyd, true);
 }
 
+// ptp4l steps its card as it locks. Its offset is then small at once, and so is chronyd's from before the
+// step.
+void SourceJudge::watch_card(const PtpAnswer& ptp4l, Nanos now) {
+  if (ptp4l.source.state == SourceState::kUnknown) return;
+  if (follows(ptp4l.source)) card_followed_ = now;
+  const bool is_far =
+      ptp4l.only_measures == 0 && size_of(ptp4l.source.offset) > real(records::kNearItsSource);
+  if (is_far || !card_followed_ || now - *card_followed_ > kLongestFailover) card_may_step_ = now;
+}
+
+bool SourceJudge::has_settled(const Chain& chain, const Links& links, Nanos now) {
+  const auto since = [now](std::optional<Nanos>& start, bool holds) {
+    start = holds ? start.value_or(now) : std::optional<Nanos>{};
+    return now - start.value_or(now);
+  };
+  const SourceState state = chain.source.state;
+  const bool answers =
+      state == SourceState::kFollowing || state == SourceState::kLost || state == SourceState::kUnknown;
+  const Nanos following = since(following_since_, chain.error_ns.has_value());
+  // Of a time daemon that cannot be asked, the kernel's word is all there is.
+  if (since(unanswered_since_, !answers && links.kernel.standing.synchronized != 0) >= kFirstStepsLast ||
+      (!links.chronyd && links.kernel.is_ntp_clients))
+    return true;
+  return chain.error_ns && (!chain.may_step || following >= kFirstStepsLast) &&
+         chain.card_read.value_or(now) >= now - following &&
+         size_of(chain.offset) <= real(std::max(chain.doubt, records::kNearItsSource));
+}
+
 // At least 1, or 0 if it does not fit.
 std::uint32_t SourceJudge::worst_error(double error_ns, Nanos now) {
   errors_.emplace_back(now, std::max(error_ns, 1.0));
@@ -130,12 +174,12 @@ std::uint32_t SourceJudge::worst_error(double error_ns, Nanos now) {
 }
 
 SourceAnswer SourceJudge::judge(const Links& links, Nanos now) {
+  if (links.ptp4l) watch_card(*links.ptp4l, now);
   const Chain chain = chain_of(links, now);
   const auto last_asked = std::exchange(asked_, now);
-  if (!last_asked || now - *last_asked > kLongestGapInQuestions ||
+  if (!last_asked || now - links.took - *last_asked > kLongestGapInQuestions ||
       chain.source.state == SourceState::kUnknown)
     watched_since_ = now;
-  following_since_ = chain.error_ns ? following_since_.value_or(now) : std::optional<Nanos>{};
 
   SourceAnswer answer{.source = chain.source,
                       .quality = chain.quality,
@@ -147,12 +191,7 @@ SourceAnswer SourceJudge::judge(const Links& links, Nanos now) {
   const bool is_on_server =
       links.chronyd && follows(links.chronyd->source) && !links.chronyd->is_reference_clock;
   if (chain.has_chronyd && !is_on_server) answer.quality.flags |= SourceQuality::kThroughChronyd;
-  const bool has_settled = following_since_ &&
-                           (!chain.may_step || now - *following_since_ >= kFirstStepsLast) &&
-                           size_of(chain.offset) <= real(std::max(chain.doubt, records::kNearItsSource));
-  // Of an NTP client that cannot be asked, the kernel's word is all there is.
-  const bool is_kept_by_another = !links.chronyd && links.kernel.is_ntp_clients;
-  if (!has_settled && !is_kept_by_another) answer.quality.flags |= SourceQuality::kUnreached;
+  if (!has_settled(chain, links, now)) answer.quality.flags |= SourceQuality::kUnreached;
   return answer;
 }
 

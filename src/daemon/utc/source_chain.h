@@ -24,6 +24,7 @@ struct Links {
   std::optional<ChronyReport> chronyd;
   std::optional<PtpAnswer> ptp4l;
   bool is_timemasters = false;  // That ptp4l, which only feeds chronyd.
+  Nanos took{};                 // A program that hangs makes each round long.
 };
 
 struct SourceAnswer {
@@ -49,6 +50,8 @@ class SourceJudge {
   struct Chain;
 
   [[nodiscard]] Chain chain_of(const Links& links, Nanos now);
+  void watch_card(const PtpAnswer& ptp4l, Nanos now);
+  [[nodiscard]] bool has_settled(const Chain& chain, const Links& links, Nanos now);
   [[nodiscard]] std::uint32_t worst_error(double error_ns, Nanos now);
 
   bool prefers_ptp4l_;
@@ -56,6 +59,9 @@ class SourceJudge {
   std::optional<Nanos> asked_;
   Nanos watched_since_{};
   std::optional<Nanos> following_since_;
+  std::optional<Nanos> unanswered_since_;  // While the kernel says that somebody keeps the clock.
+  std::optional<Nanos> card_followed_;     // When ptp4l was last seen to follow.
+  Nanos card_may_step_ = Nanos::min();     // When it was last seen to be about to move its card far.
   std::deque<std::pair<Nanos, double>> errors_;
 };
 

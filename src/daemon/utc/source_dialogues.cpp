@@ -168,7 +168,9 @@ Selection selected_source(Peer& chronyd) {
     const bool reachable = endian::load_big_u16(&reply[58]) != 0;
     if (!selected) continue;
     return {{.source = {reachable ? SourceState::kFollowing : SourceState::kLost},
-             .is_reference_clock = endian::load_big_u16(&reply[54]) == kReferenceClock},
+             .is_reference_clock = endian::load_big_u16(&reply[54]) == kReferenceClock,
+             .poll = static_cast<std::int8_t>(reply[49]),
+             .sample_age_s = endian::load_big_u32(&reply[60])},
             index,
             nanoseconds_at(&reply[68])};
   }
@@ -274,6 +276,8 @@ ChronyReport ask_chronyd(Peer& chronyd) {
                                        .offset = Nanos{std::llround(offset)}},
                             .lasting_ppm = std::abs(gain_ppm) <= kKernelSteering * 1e6 ? -gain_ppm : NAN,
                             .is_reference_clock = selected.is_reference_clock,
+                            .poll = selected.poll,
+                            .sample_age_s = selected.sample_age_s,
                             .root_distance = Nanos{std::llround(distance)}};
   return report.is_reference_clock ? report : with_history(report, chronyd, index);
 }

@@ -62,6 +62,8 @@ struct ChronyReport {
   double lasting_ppm = NAN;         // The steering that it will keep once it has slewed.
   bool is_reference_clock = false;  // The source is a device or a program on this host, not a server.
   std::uint8_t has_history = 0;     // 1 if its samples of that server outlast its first steps.
+  std::int8_t poll = 0;             // Of its source, as a power of two seconds.
+  std::uint32_t sample_age_s = 0;   // Rounded down. A sample is the mean of one poll's readings.
   Nanos root_distance{};            // Half of the delay to the primary clock, plus the dispersion.
 };
 

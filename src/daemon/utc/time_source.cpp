@@ -82,6 +82,7 @@ class SourceAsker {
   Links ask_links() {
     static_cast<void>(look_for_programs());
     Links links;
+    const Nanos began = read_clock(CLOCK_BOOTTIME);
     // Outside its unit, the daemon tries chronyd's port only on a machine where that has run.
     if (expects_chronyd_ || (!addresses_.deputy.empty() && addresses_.chronyd_port != 0)) {
       const ChronyReport report = report_of_chronyd();
@@ -98,6 +99,7 @@ class SourceAsker {
     const Nanos last_asked = std::exchange(kernel_asked_, read_clock(CLOCK_MONOTONIC));
     const auto discipline = platform::SystemClock{}.discipline();
     links.kernel = kernel_.word(discipline, read_clock(CLOCK_MONOTONIC) - last_asked);
+    links.took = read_clock(CLOCK_BOOTTIME) - began;
     return links;
   }
 
@@ -135,7 +137,7 @@ SourceAddresses SourceAddresses::of(const std::string& given) {
   if (setting == "auto") return usual;
   if (setting == "off") return {};
   if (setting == "ptp4l") return {usual.ptp4l, 0, usual.deputy};
-  if (setting == "chronyd") return {.chronyd_port = usual.chronyd_port};
+  if (setting == "chronyd") return {"", usual.chronyd_port, usual.deputy};
   const std::string where = setting.substr(setting.find(':') + 1);
   if (setting.starts_with("ptp4l:/") && platform::SocketAddress::of(where)) return {where, 0, usual.deputy};
   std::uint16_t port = 0;

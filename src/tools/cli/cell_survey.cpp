@@ -92,7 +92,9 @@ void add_chronyd(json& survey) {
   const json daemon = survey.value("/daemon/pid"_json_pointer, json());
   if (!daemon.is_number()) return;
   std::vector<Chronyd> running = chronyds_beside(daemon.get<pid_t>());
-  const bool is_asked = survey.value("/host_clock/source/program"_json_pointer, "") == "chronyd";
+  const json source = survey.value("/host_clock/source"_json_pointer, json::object());
+  const bool is_asked =
+      source.value("program", "") == "chronyd" && source.value("state", "") != "unreachable";
   if (!is_asked || std::ranges::any_of(running, &Chronyd::steers))
     std::erase_if(running, [](const Chronyd& each) { return !each.steers; });
   if (is_asked && running.empty()) survey["chronyds"].push_back({{"unread", true}});

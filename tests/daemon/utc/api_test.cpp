@@ -184,6 +184,13 @@ TEST(ErrorEstimate, IsTheWorstRecentSumAndNoneIfThatDoesNotFit) {
   EXPECT_EQ(estimate_after(Nanos::min(), Nanos::min()), 0);
 }
 
+TEST(ErrorEstimate, ComesOfAgeThoughAHungProgramMakesEachRoundLong) {
+  host::SourceJudge judge(false);
+  const host::Links links{.chronyd = {{{records::SourceState::kSilent}}}, .took = 1s};
+  for (Nanos now{}; now < 9s; now += 1500ms) EXPECT_TRUE(judge.judge(links, now).is_young);
+  EXPECT_FALSE(judge.judge(links, 9s).is_young);
+}
+
 TEST_F(Api, AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh) {
   publish(rig.translations(), translation(HostTime{1s}));
   rig.mark();

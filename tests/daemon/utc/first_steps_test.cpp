@@ -71,6 +71,47 @@ TEST_F(FirstSteps, OfAnNtpClientThatCannotBeAskedEndWithItsWordToTheKernel) {
                                  .ptp4l = {{{SourceState::kLost, SourceProgram::kPtp4l}}}}));
 }
 
+TEST_F(FirstSteps, OfAChronydThatCannotBeAskedEndOnceItHasKeptTheClockForLongEnough) {
+  host::Links links = chronyd(SourceState::kUnreachable);
+  links.kernel = {.standing = {.synchronized = 1}, .is_ntp_clients = true};
+  EXPECT_TRUE(awaits_after(150s, links));
+  EXPECT_FALSE(awaits_after(20s, links));
+}
+
+class CopiedCard : public FirstSteps {
+ protected:
+  // chronyd polls the card every 4 s, and finds the clock on time.
+  static host::Links card(SourceState ptp4l, std::uint32_t sample_age_s) {
+    return {.chronyd = {{.source = {SourceState::kFollowing, SourceProgram::kChronyd, 0x50484330},
+                         .is_reference_clock = true,
+                         .poll = 2,
+                         .sample_age_s = sample_age_s}},
+            .ptp4l = {{{ptp4l, SourceProgram::kPtp4l, 0xABC, 6}}}};
+  }
+
+  [[nodiscard]] bool has_estimate() const { return word.quality.unproved_error_ns != 0; }
+};
+
+TEST_F(CopiedCard, ShowsNothingUntilChronydHasReadItSincePtp4lLocked) {
+  EXPECT_TRUE(awaits_after(1min, card(SourceState::kLost, 2)));
+  EXPECT_TRUE(awaits_after(6s, card(SourceState::kFollowing, 2)));
+  EXPECT_FALSE(has_estimate());
+  EXPECT_FALSE(awaits_after(10s, card(SourceState::kFollowing, 2)));
+  EXPECT_TRUE(has_estimate());
+}
+
+TEST_F(CopiedCard, MayHaveBeenSteppedJustBeforeTheDaemonsStart) {
+  EXPECT_TRUE(awaits_after(6s, card(SourceState::kFollowing, 2)));
+  EXPECT_FALSE(awaits_after(2s, card(SourceState::kFollowing, 2)));
+}
+
+TEST_F(CopiedCard, GivesNoEstimateOnceChronydHasMissedTwoPolls) {
+  static_cast<void>(awaits_after(1min, card(SourceState::kFollowing, 8)));
+  EXPECT_TRUE(has_estimate());
+  static_cast<void>(awaits_after(1s, card(SourceState::kFollowing, 9)));
+  EXPECT_FALSE(has_estimate());
+}
+
 // Its clock is never steered, whatever the kernel is made to state.
 class SteadyClock : public testing::Test {
  protected:

@@ -283,7 +283,7 @@ TEST(SourceModel, AFailoverStopsOnlyAPublisherWhoseErrorNoLongerFits) {
   for (const Layout& layout : kLayouts) {
     if (!layout.is_global || layout.only_measures) continue;
     for (const Nanos limit : {kLimit, Nanos{300us}}) {
-      Host host(layout, {{kGrandmaster, kFaultAt, 9s}, {kDaemon, kFaultAt + 7s, 1s}});
+      Host host(layout, {{kGrandmaster, kFaultAt, 9s}, {kDaemon, kFaultAt + 7s, 1s, true}});
       host.limit = limit;
       bool was_lost = false;
       bool has_stopped = false;

@@ -69,11 +69,13 @@ def test_two_processes_ask_chronyds_socket_from_paths_of_their_own(plant):
     assert askers.wait() == 0
 
 
-def test_a_chronyd_that_cannot_be_asked_is_a_warning_that_names_cmdport_until_its_deputy_runs(hardened):
+@pytest.mark.parametrize("setting", ["auto", "chronyd"])
+def test_a_chronyd_that_cannot_be_asked_is_a_warning_that_names_cmdport_until_its_deputy_runs(hardened,
+                                                                                              setting):
     site, _ = hardened
     run(*site.inside, "timeout", 40, "sh", "-c", "until [ -S /run/chrony/chronyd.sock ]; do sleep 0.1; done")
     run(*site.inside, "chmod", "0", "/run/chrony")
-    site.daemon(privileged=False)
+    site.daemon("--time-source", setting, privileged=False)
     assert site.wait_for("unreachable")["program"] == "chronyd"
     link = site.doctors_word()
     assert link["health"] == "warning" and "cmdport" in link["fix"]

@@ -20,7 +20,7 @@ def test_under_timemaster_the_grandmaster_is_that_of_the_domain_which_chronyd_fo
     assert (clock["source"]["program"], clock["source"]["clock_class"]) == ("chronyd", 1)
     quality = clock["quality"]
     assert (quality["clock_class"], quality["clock_accuracy"], quality["accuracy_ns"]) == (6, 0x21, 100)
-    assert 0 < quality["unproved_error_ns"] < 10**9
+    wait_for(lambda: 0 < site.host_clock()["quality"]["unproved_error_ns"] < 10**9, 40, "an estimate")
     plant.kill(master)
     site.wait_for("lost")
     wait_for(lambda: site.host_clock()["quality"] == {"unproved_error_ns": 2**63 - 1}, 40, "end of it")
