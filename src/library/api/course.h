@@ -25,6 +25,7 @@ class Course {
   [[nodiscard]] cotime_reading at(const cotime_reading& reading, Watch watch) const;
 
   [[nodiscard]] HostTime last_sample() const { return sampled_at_; }
+  [[nodiscard]] std::uint64_t timescale() const { return timescale_; }
 
  private:
   static constexpr double kNoLimit = -1;

@@ -6,6 +6,7 @@
 #include <cotime.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cerrno>
 #include <cstring>
@@ -16,6 +17,7 @@
 #include "clock/page/margin.h"
 #include "library/api/api.h"
 #include "library/api/hold.h"
+#include "library/api/place.h"
 #include "library/api/scale_reader.h"
 #include "library/api/schedule.h"
 #include "library/api/sleeper.h"
@@ -34,12 +36,32 @@ constexpr std::uint32_t kSpinsForHolder = 256;
 template <class T>
 class Hint {
  public:
-  explicit Hint(T value = {}) : value_(value) {}
+  Hint() = default;
+  explicit Hint(T value) : value_(value) {}
   [[nodiscard]] T get() const { return value_.load(std::memory_order_relaxed); }
   void set(T value) { value_.store(value, std::memory_order_relaxed); }
 
  private:
-  std::atomic<T> value_;
+  std::atomic<T> value_{};
+};
+
+// The same for a Place, word by word.
+class PlaceHint {
+ public:
+  PlaceHint() { set({}); }
+  [[nodiscard]] Place get() const {
+    Words words{};
+    std::ranges::transform(words_, words.begin(), &Hint<std::uint64_t>::get);
+    return std::bit_cast<Place>(words);
+  }
+  void set(const Place& place) {
+    const auto words = std::bit_cast<Words>(place);
+    for (std::size_t each = 0; each < words.size(); ++each) words_[each].set(words[each]);
+  }
+
+ private:
+  using Words = std::array<std::uint64_t, sizeof(Place) / sizeof(std::uint64_t)>;
+  std::array<Hint<std::uint64_t>, std::tuple_size_v<Words>> words_;
 };
 
 // What cotime_cycle_turn::opaque holds.
@@ -61,7 +83,7 @@ struct Turn {
 // reference.
 struct CycleReading {
   cotime_reading on_scale;
-  std::uint64_t run;  // Deadlines rise within one. A new epoch ends it, and so does a break in UTC or TAI.
+  std::uint64_t run;  // See Place::Moment.
 };
 
 class Cycle {
@@ -177,8 +199,8 @@ class Cycle {
     std::int64_t aim;  // On the clock if that is trusted, else on the counter.
     std::int64_t left;
     std::uint32_t disruptions;  // On the cycle's timescale.
-    std::uint64_t run;
-    std::int64_t last;    // The number of the last tick of that run that has been given out or counted.
+    Place::Moment moment;
+    bool has_time;
     std::int64_t number;  // That of the tick that would be given now.
     bool paced = false;   // The aim is on the counter.
   };
@@ -206,7 +228,7 @@ class Cycle {
     const bool polled = turn.rung_for != 0 && paced_.get() != kNone && schedule().period() > kNotice.count();
     const bool had_no_schedule = next_.get() == kNone;
     const NextTick ahead = peek(punctuality, tick);
-    if (timer != nullptr && ahead.run != run_.get()) timer->forget_aim();
+    if (timer != nullptr && ahead.moment.run != run_.get()) timer->forget_aim();
     if (ahead.left <= 0) move_on(ahead, tick);
     if (polled) offer_unless_polled_past(tick);
     // The timer is set already, unless this is a later tick than the thread had foreseen.
@@ -236,7 +258,8 @@ class Cycle {
       if (ahead.result != COTIME_WAITING || ahead.aim != kNone) return;
       move_on(ahead, newest);
     }
-    if (schedule().newest_at(newest.deadline_ns) > last_.get() && newest.deadline_ns != last_fired_.get() &&
+    if (schedule().newest_at(newest.deadline_ns) > place_.get().last &&
+        newest.deadline_ns != last_fired_.get() &&
         Nanos{read(newest.woke).on_scale.time_ns - newest.deadline_ns} <= kRecoveryPollPeriod)
       next_.set(newest.deadline_ns);
   }
@@ -289,23 +312,22 @@ class Cycle {
     const CycleReading reading = read(tick.woke);
     const std::int64_t now = reading.on_scale.time_ns;
     const std::int64_t newest = schedule().newest_at(now);
-    // Several private epochs may have given out the same tick, which must not use up those to come.
-    const std::int64_t last = reading.run == run_.get()        ? last_.get()
-                              : reading.run == left_run_.get() ? std::min(left_at_.get(), newest + 1)
-                                                               : kNone;
+    const Place::Moment moment{newest, tick.woke.epoch, reading.run};
+    const bool has_time = reading.on_scale.status != COTIME_UNSYNCED;
+    const Place place = place_.get().at(moment);
     const bool good = trusts(reader_, reading.on_scale, parameters_.max_error);
     const bool trusted = good && !is_disrupted(reading);
-    const std::int64_t number = trusted ? newest : std::max(newest, (last == kNone ? newest : last) + 1);
+    const std::int64_t number = place.next(moment, trusted);
     const auto prospect = [&](int result, std::int64_t aim, std::int64_t left, bool paced = false) {
-      return NextTick{result, aim, left, reading.on_scale.disruptions, reading.run, last, number, paced};
+      return NextTick{result, aim, left, reading.on_scale.disruptions, moment, has_time, number, paced};
     };
     const NextTick at_once = prospect(COTIME_UNTRUSTED, kNone, 0);
     tick.deadline_ns = schedule().time_of(number);
-    tick.missed = last == kNone ? 0 : number - last - 1;
+    tick.missed = has_time ? place.missed_before(number, moment) : 0;
 
     if (!trusted) {
       // Ticks that were used up further ahead of a slow clock would be lacking once it is trusted again.
-      if (number > newest + 1 || reading.on_scale.status == COTIME_UNSYNCED) tick.deadline_ns = 0;
+      if (number > newest + 1 || !has_time) tick.deadline_ns = 0, tick.missed = 0;
       const std::int64_t paced = paced_.get();
       if (paced == kNone) return at_once;
       if (good) {  // Only a clock that stays untrusted is paced. This one can fire at its next tick.
@@ -326,27 +348,21 @@ class Cycle {
   // Under the hold: notes that the tick is given out, or starts the schedule.
   void move_on(const NextTick& ahead, const cotime_tick& tick) {
     const std::int64_t period = schedule().period();
-    if (ahead.run != run_.get()) {
-      if (!in_private_.get()) left_run_.set(run_.get()), left_at_.set(last_.get());
-      in_private_.set(is_private(tick.woke.epoch));
-      if (!in_private_.get()) left_at_.set(kNone);
-      last_.set(ahead.last);
-    }
-    if (in_private_.get() && left_at_.get() != kNone && tick.deadline_ns != 0 &&
-        ahead.result != COTIME_WAITING)
-      left_at_.set(left_at_.get() + static_cast<std::int64_t>(tick.missed) + 1);
+    const Place place = ahead.has_time ? place_.get().at(ahead.moment) : place_.get();
+    const bool gives_tick =
+        ahead.result == COTIME_UNTRUSTED ? tick.deadline_ns != 0 : ahead.result != COTIME_WAITING;
+    place_.set(gives_tick ? place.after(ahead.number, ahead.moment) : place);
     if (ahead.result == COTIME_UNTRUSTED) {
       const bool keeps_pace = ahead.aim != kNone && ahead.left > -period;
       paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
       next_.set(kNone);
-      if (tick.deadline_ns != 0) last_.set(ahead.number);
     } else {
       paced_.set(kNone);
-      next_.set(schedule().time_of(std::max(last_.get(), ahead.number) + 1));
-      if (ahead.result != COTIME_WAITING) last_.set(ahead.number), last_fired_.set(tick.deadline_ns);
+      next_.set(schedule().time_of(std::max(place.last, ahead.number) + 1));
+      if (gives_tick) last_fired_.set(tick.deadline_ns);
     }
     if (ahead.result != COTIME_WAITING) fired_.set(ahead.result != COTIME_UNTRUSTED);
-    run_.set(ahead.run);
+    run_.set(ahead.moment.run);
     disruptions_.set(ahead.disruptions);
     if (tick.woke.status != COTIME_UNSYNCED) had_time_.set(true);
   }
@@ -356,9 +372,8 @@ class Cycle {
   const std::unique_ptr<ScaleReader> scale_;  // Null on the reference.
   std::atomic<TickTimer*> timer_{nullptr};    // Made when it is first asked for.
 
-  // One cache line, so that a claim fetches no other.
+  // Two cache lines, both of which the spin reads. So a claim fetches no other.
   alignas(64) Hold hold_;
-  Hint<std::int64_t> last_{kNone};        // The number of the last tick given out.
   Hint<std::int64_t> last_fired_{kNone};  // A deadline, which outlasts the run.
   Hint<std::int64_t> next_{kNone};   // A deadline, or kNone until a trusted reading starts the schedule anew.
   Hint<std::int64_t> paced_{kNone};  // On the counter: when a clock that stays untrusted is next told of.
@@ -366,12 +381,7 @@ class Cycle {
   Hint<std::uint32_t> disruptions_;
   Hint<bool> fired_;     // The last return was ON_TIME or LATE.
   Hint<bool> had_time_;  // The clock's first setting is no disruption.
-
-  // An observer comes back from private epochs to the run that it left. Its last number there rises by as
-  // many as were given out or counted in them, so that each is told of once.
-  Hint<bool> in_private_;
-  Hint<std::uint64_t> left_run_;
-  Hint<std::int64_t> left_at_{kNone};
+  PlaceHint place_;
 };
 
 }  // namespace

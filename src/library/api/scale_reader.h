@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 
 #include "clock/page/reader.h"
 #include "library/api/course.h"
@@ -31,6 +32,11 @@ class ScaleReader {
   // An alarm with no daemon, as at the host's suspend, leaves the last line in the region. The next daemon
   // may give the clock a bound before it replaces that line.
   [[nodiscard]] cotime_reading along(const Course& course, const cotime_reading& reading) const {
+    if (!is_on_timescale_of(course, reading)) {
+      cotime_reading unset = reading;
+      unset.status = COTIME_UNSYNCED;
+      return course.at(unset, Watch::kKept);
+    }
     if (host_time(reading.time_ns) < course.last_sample() + records::kLongestUnwatched)
       return course.at(reading, Watch::kKept);
     const auto watch = [&] {
@@ -48,6 +54,15 @@ class ScaleReader {
     Course course;
   };
 
+  // A private epoch goes on from the guest's epoch that it left. After a move that is still the old host's
+  // reference, which the new host's line does not translate.
+  [[nodiscard]] bool is_on_timescale_of(const Course& course, const cotime_reading& reading) const {
+    const std::uint64_t left = guests_epoch_.load(std::memory_order_relaxed);
+    if (is_private(reading.epoch)) return left != 0 && names_timescale(left, course.timescale());
+    if (left != reading.epoch) guests_epoch_.store(reading.epoch, std::memory_order_relaxed);
+    return true;
+  }
+
   // Two copies, so that a thread that stalls half-way leaves a whole one.
   void keep(const Kept& next) {
     for (auto& copy : copies_) copy.write(next);
@@ -59,6 +74,7 @@ class ScaleReader {
   }
 
   std::array<transport::Checksummed<Kept>, 2> copies_{};
+  mutable std::atomic<std::uint64_t> guests_epoch_{0};  // The last that a reading had, or 0.
   Reader& reader_;
   Hold keeper_;
   Scale scale_;

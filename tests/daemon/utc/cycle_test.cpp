@@ -315,6 +315,44 @@ TEST(CycleOnScale, RidesOutNothingWithNoLimitOrAfterAnAlarm) {
   }
 }
 
+void publish_on(Axis& axis, records::Translation translation, std::uint64_t timescale) {
+  translation.segment.timescale = timescale;
+  axis.host.on_publication(translation);
+}
+
+cotime_tick untrusted_tick_of(const Axis& axis) {
+  cotime_tick tick{};
+  EXPECT_EQ(cotime_cycle_wait(axis.cycle.get(), &tick), COTIME_UNTRUSTED);
+  return tick;
+}
+
+TEST(CycleOnScale, CountsTheTicksOfATimeWithNoTranslation) {
+  Axis axis(kDeclared, COTIME_TAI);
+  axis.start();
+  const std::int64_t last = axis.now().time_ns / 1'000'000;
+  const records::Translation translation = *axis.guest.translations().latest();
+  publish_on(axis, translation, Rig::kEpoch + 1);
+  EXPECT_EQ(untrusted_tick_of(axis).deadline_ns, 0);
+  axis.guest.advance(5s);
+  publish_on(axis, translation, Rig::kEpoch);
+  const cotime_tick tick = untrusted_tick_of(axis);
+  EXPECT_GT(tick.missed, 4000U);
+  EXPECT_EQ(tick.deadline_ns / 1'000'000, last + static_cast<std::int64_t>(tick.missed) + 1);
+}
+
+TEST(CycleOnScale, GivesNoTickInAPrivateEpochByAnotherHostsTranslation) {
+  for (const bool has_moved : {false, true}) {
+    Axis axis(kDeclared, COTIME_TAI);
+    axis.start();
+    const records::Translation translation = *axis.guest.translations().latest();
+    axis.guest.writer.reset();
+    std::filesystem::resize_file(axis.guest.page, 0);
+    ASSERT_TRUE(clock::is_private(cotime_now(axis.clock.get()).epoch));
+    if (has_moved) publish_on(axis, translation, Rig::kEpoch + 1);
+    EXPECT_EQ(untrusted_tick_of(axis).deadline_ns == 0, has_moved);
+  }
+}
+
 TEST(CycleOnScale, KeepsItsPaceWithNoTranslation) {
   Axis axis(kDeclared + event("tai_offset_s = 0") + event("at = 0.2\ntai_offset_s = 37"), COTIME_TAI);
   axis.run(100ms);

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <future>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "clock/page/confinement.h"
@@ -535,6 +536,22 @@ TEST_F(ObserversCycle, CountsTheTicksOfAPrivateEpochOnce) {
   }
   ASSERT_EQ(Nanos{tick.deadline_ns}, 10'303ms);
   EXPECT_EQ(told, 31);
+}
+
+TEST_F(ObserversCycle, GivesNoTickTwiceAfterAPause) {
+  std::set<std::int64_t> given;
+  const auto take_new = [&] {
+    const std::uint64_t before = told;
+    take();
+    EXPECT_TRUE(told == before || given.insert(tick.deadline_ns).second) << tick.deadline_ns;
+  };
+  for (Nanos pause = 50ms; pause < 60ms; pause += 3ms) {
+    rig.advance(pause);
+    rig.mark();
+    take_new();
+    ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+    for (int round = 0; round < 12; ++round) rig.resync(), rig.advance(1ms), take_new();
+  }
 }
 
 TEST_F(ObserversCycle, GoesOnAfterManyMarkersWithinAPeriod) {
