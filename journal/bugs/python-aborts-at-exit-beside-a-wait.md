@@ -13,5 +13,7 @@ The wait now has a `Verdict` on its stack. Its destructor frees two tuples witho
 
 **Test.** `test_a_program_may_end_while_a_daemon_thread_waits`, in tests/library/python/test_exit.py.
 
-**One crash since is not traced.** In a full run of the tests, that program died once of `SIGBUS`, with Python 3.11.2 and `Cycle.wait`. It did not come again in 6,735 runs on crowded cores.
-The binding touches no Python object while it has given the interpreter up. We suspect the interpreter's own use of a freed thread state, but have no core file to show it.
+**One crash since was probably the interpreter's.** In a full run of the tests, that program died once of `SIGBUS`, with Python 3.11.2 and `Cycle.wait`. It did not come again in 6,735 runs on crowded cores.
+We then made a program with no cotime in it crash in the same place. Its daemon thread was waiting for the interpreter as that began to finalize, and a preloaded library held the main thread up for 300 µs after it unlocked a mutex.
+Python 3.11.2 died in 27 runs of 80, and 3.11.7 in none of 60. That was by `SIGSEGV`, and we have no core file of the first crash, so the two are not proved to be one.
+The test now keeps its thread asleep in the kernel until the interpreter is finalizing, and wakes it then.

@@ -6,36 +6,41 @@ import sys
 import pytest
 from rig import WITH_BINDING
 
-# The last object to go keeps the interpreter finalizing until the thread has woken.
+# Python 3.11.2 itself can crash if a thread is waiting for the interpreter as that begins to finalize. So the
+# thread sleeps until the last object to go wakes it, by a signal whose handler Python does not take back.
 PROGRAM = """
-import cotime, sys, threading, time
-class Slow:
-    def __del__(self, sleep=time.sleep):
-        sleep(0.5)
+import cotime, ctypes, pathlib, signal, sys, threading, time
+libc, YEAR = ctypes.CDLL(None), 365 * 86400 * 10**9
+libc.signal(signal.SIGUSR1, libc.getpid)
 clock = cotime.Clock(sys.argv[1])
-cycle = clock.cycle(10_000_000, 0, 0, cotime.UNBOUNDED)
-call, began = eval("lambda: " + sys.argv[2]), threading.Event()
+cycle = clock.cycle(YEAR, (clock.now().time_ns - 10**9) % YEAR, 0, cotime.UNBOUNDED)
+call = eval("lambda: " + sys.argv[2])
 def loop():
     while True:
         call()
-        began.set()
-threading.Thread(target=loop, daemon=True).start()
-began.wait()
-time.sleep(0.002)
-sys.slow = Slow()
+thread = threading.Thread(target=loop, daemon=True)
+thread.start()
+CLOCK_NANOSLEEP, PPOLL = "230 ", "271 "
+calls = pathlib.Path(f"/proc/self/task/{thread.native_id}/syscall")
+while not calls.read_text().startswith((CLOCK_NANOSLEEP, PPOLL)):
+    time.sleep(0.001)
+class Last:
+    def __del__(self, kill=libc.pthread_kill, thread=ctypes.c_ulong(thread.ident), number=int(signal.SIGUSR1),
+                sleep=time.sleep):
+        kill(thread, number)
+        sleep(0.5)
+sys.last = Last()
 """
 
 
 @pytest.mark.parametrize("call", [
-    "time.sleep(0.01)",
+    "time.sleep(3600)",
     "cycle.wait()",
-    "clock.wait_until(clock.now().time_ns + 10_000_000, 0, cotime.UNBOUNDED)",
+    "clock.wait_until(clock.now().time_ns + YEAR, 0, cotime.UNBOUNDED)",
 ])
 def test_a_program_may_end_while_a_daemon_thread_waits(plant, call):
     plant.start_daemon()
     plant.boot("press")
-    # The thread may happen to be between two waits.
-    for _ in range(3):
-        ended = subprocess.run([sys.executable, "-B", "-X", "dev", "-c", PROGRAM, plant.clock("press"), call],
-                               env=WITH_BINDING, capture_output=True, text=True, timeout=60)
-        assert ended.returncode == 0, ended.stderr
+    ended = subprocess.run([sys.executable, "-B", "-X", "dev", "-c", PROGRAM, plant.clock("press"), call],
+                           env=WITH_BINDING, capture_output=True, text=True, timeout=60)
+    assert ended.returncode == 0, ended.stderr
