@@ -31,6 +31,7 @@ struct AxisTally {
   std::atomic<std::int64_t> lost_in_stalls;
   std::atomic<std::int64_t> untrusted_ticks;
   std::atomic<std::int64_t> translations;  // That had a bound, and so could be checked.
+  std::atomic<std::int64_t> skipped;       // Ticks that passed while the axis was held up.
 };
 
 class Axis {
@@ -51,7 +52,7 @@ class Axis {
     if (gap_ns > period_ns_ + kStallNs) stall_ended_ns_ = now;
     if (tally.first_whole_ns == 0 && !whole) return;
     if (tally.first_whole_ns == 0) tally.first_whole_ns = now;
-    ++tally.cycles;
+    if (tally.cycles++ != 0) tally.skipped += missed_;
     if (!whole) ++tally.lost;
     if (!whole && now - stall_ended_ns_ < kStallNs) ++tally.lost_in_stalls;
     if (!fired) ++tally.untrusted_ticks;
@@ -75,6 +76,7 @@ class Axis {
     const std::int64_t before = reference_ns();
     const int outcome = cotime_cycle_wait(cycle_, &tick);
     const Bracketed woke{before, tick.woke, reference_ns()};
+    missed_ = static_cast<std::int64_t>(tick.missed);
     if (outcome != COTIME_ON_TIME && outcome != COTIME_LATE) return false;
     guest_.report(untruth(woke), woke);
     if (truth_.tai(woke.after) < tick.deadline_ns - kMaxErrorNs) guest_.report("firing_honest", woke);
@@ -111,6 +113,7 @@ class Axis {
   std::int64_t period_ns_;
   cotime_cycle* cycle_ = nullptr;
   std::int64_t last_deadline_ns_ = 0;
+  std::int64_t missed_ = 0;
   std::int64_t last_cycle_ns_ = 0;
   std::int64_t stall_ended_ns_ = 0;
   bool was_whole_ = true;

@@ -42,6 +42,7 @@ class Tally(NamedTuple):
     lost_in_stalls: int
     untrusted_ticks: int
     translations: int
+    skipped: int
 
 
 TALLY = struct.Struct(f"{len(Tally._fields)}q")
@@ -246,6 +247,7 @@ def cell(oscillator: str, standby: bool, rig: Rig) -> Outcome:
                column="stalled"),
         Figure("from the host's death to its last axis's first cycle", failover_s, "s", 3, column="back"),
         Figure("cycles run", done.cycles, column="cycles"),
+        Figure("ticks skipped, as when a core was taken", done.skipped, column="skipped"),
         Figure("translations checked", done.translations, column="checked"),
         Figure("most that a servo steered in 10 s", steered_ppm, "ppm", beside=f"limit {STEERING_LIMIT_PPM}")]
     return Outcome(figures, checked=True, broken=broken,
