@@ -19,17 +19,19 @@ The machine was busy with builds, and its noise changed by the minute. So each r
 | Give way for a time, judged by wake-ups | 0.7 (33) | 12 (20) | 20 (22) | 20 (27) |
 | ... judged by the ends of waits, at real-time priority | 0.2 (11) | 12 (5.6) | 19 (3.9) | 15 (34) |
 | ... and cut the spins beside a thread that is still held up | 0.2 (1.8) | 0.5 (5.1) | 14 (1.5) | 14 (31) |
-| **... and let those count their wake-ups too** | 0.2 (5.5) | 0.6 (1.3) | 3.3 (2.3) | 8.6 (33) |
-| **the same at normal priority** | 15 (11) | 3.5 (2.1) | 4.0 (1.4) | 15 (12) |
+| ... and let those count their wake-ups too | 0.2 (5.5) | 0.6 (1.3) | 3.3 (2.3) | 8.6 (33) |
+| **... but cut no spin, and only beside four such threads** | 0.05 (0.1) | 0.05 (0.8) | 4.7 (0.1) | 14 (21) |
+| **the same at normal priority** | 6.8 (6.5) | 4.5 (1.7) | 3.8 (2.2) | 8.8 (4.4) |
 
 - **By degrees, it latches.** A shorter spin makes more ticks late, which shortens it further, so a lone thread on a noisy machine stayed there. A spell that ends by time cannot latch.
 - **Wake-ups alone were too slow a sign.** A lead of 700 µs hides them, and most harm comes when a spinning thread loses its core.
 - **A lead of the usual lateness was too long for giving way.** In a crowd the median is itself a wait for a core. At 4 kHz and real-time priority the threads still skipped 30% of their ticks. With the lateness that one wake-up in eight beats, they skipped 3 to 11%, and under 0.1% with the last rule.
-- **The winners never learned.** Once the losers had given way, a quarter of the threads were punctual, and went on spinning at the losers' cost. So a thread that gives way and is still late says so, for its CPU. A thread that wakes promptly there, as one of higher priority does, only has its spin cut to three such wake-ups.
+- **The winners never learned.** Once the losers had given way, a quarter of the threads were punctual, and went on spinning at the losers' cost. So a thread that gives way and is still late says so, for its CPU.
+- **One late neighbour is no crowd.** A tester ran a loop of 1 kHz below one of 4 kHz, on one core and one phase. The slower waited for the faster's work at every tick, and so had the faster's spin cut for good. That made 3 to 4% of its ticks over 10 µs late, and not 0.4%. Now it takes four such threads, and a thread that wakes promptly is not touched.
 
 That last sign does not pass between processes. A crowd of separate processes therefore gets only the fourth row.
 
 ## What it costs a lone cycle
 
-Nothing changes until a thread gives way. At real-time priority, 0.9% of a lone cycle's ticks were over 10 µs late in each of the last three runs, and 0.2% over 100 µs.
+Nothing changes until a thread gives way. At real-time priority, 0.4 to 0.9% of a lone cycle's ticks were over 10 µs late in the last four runs, and 0.05 to 0.2% over 100 µs.
 At normal priority it does give way beside busy programs. In runs in which it skipped 3 to 17% of its ticks, 33 to 85% were over 10 µs late. 0.8.0 had 13% in a run in which it skipped 3%. Plain sleeps are always that late.

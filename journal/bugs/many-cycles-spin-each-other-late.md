@@ -11,4 +11,4 @@ A slow cycle also woke every 0.6 ms to look for a marker, which alone fills two 
 
 **Cost.** While a thread gives way, most of its ticks are some tens of microseconds late, and it notices a disruption within 10 ms and not 1. A lone thread pays that too if other work or its hypervisor holds it up often enough. Otherwise it spins as before.
 
-**Tests.** `Wait.ThatKeepsBeingHeldUpCostsLittleMoreThanAPlainSleepUntilItsCoreIsFree` and the two tests of `Crowding`, in tests/library/api/wait_test.cpp.
+**Tests.** `Wait.ThatKeepsBeingHeldUpCostsLittleMoreThanAPlainSleepUntilItsCoreIsFree` and the tests of `Crowding`, in tests/library/api/wait_test.cpp.

@@ -8,6 +8,7 @@
 
 **Fix.** A loop that keeps overrunning says so for its CPU, and faster loops there do not spin. That lasts for 1 s, and eight times as long whenever the overruns come straight back, up to 512 s.
 That alone changed nothing. The slower loop was starved from its first period, so it passed for a punctual one of 2 ms. So a loop that starts with under half of its period to spare stops the spins too.
+The first form also counted each period that a loop caught up after a stall. A tester showed that one pause of 1.5 s then stopped a servo's spin for 7 s. Only lateness that grows counts now.
 Never to spin beside a slower loop is simpler, but would make the fast loop late in every program that has room for both.
 
 **Cost.** Each try at spinning costs the slower loop about three periods. A slower loop that overruns for another reason also stops the spins.

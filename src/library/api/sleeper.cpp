@@ -51,12 +51,12 @@ constexpr Nanos kLongestSpell = 8s;
 // After a spell, the latest wake-ups are more likely to be the neighbours' doing than the machine's.
 constexpr int kMostPromptWakeUps = 3;
 
-// For each CPU, when a thread of this process was last held up there though it gave way. Those whose long
-// spins have won them the core are never held up themselves, and learn of the crowd only from this.
-constinit std::array<std::atomic<RawTime>, 64> held_up_on{};
+// For each CPU. Threads whose long spins have won them a core are never held up themselves, and learn of the
+// crowd only from this.
+constinit std::array<HeldUpThreads, 64> held_up_on{};
 constexpr Nanos kHeededFor = 1s;
 
-std::atomic<RawTime>& held_up_here() {
+HeldUpThreads& held_up_here() {
   return held_up_on[static_cast<unsigned>(::sched_getcpu()) % held_up_on.size()];
 }
 
@@ -106,22 +106,36 @@ Nanos WakeUps::lead(Nanos span, Punctuality punctuality, RawTime now) const {
   return must_sleep ? std::min(lead, span - kShortestSleep) : lead;
 }
 
+void HeldUpThreads::note(const void* thread, RawTime now) {
+  auto* entry = std::ranges::find(entries_, thread, [](const Entry& each) { return each.thread.load(); });
+  if (entry == entries_.end())
+    entry = std::ranges::min_element(entries_, {}, [](const Entry& each) { return each.time.load(); });
+  entry->thread = thread;
+  entry->time = now;
+}
+
+RawTime HeldUpThreads::crowded_since() const {
+  RawTime oldest = RawTime::max();
+  for (const Entry& entry : entries_) oldest = std::min(oldest, entry.time.load());
+  return oldest;
+}
+
 void Crowding::note_end(Nanos late, Nanos span) {
   if (gives_way() || span <= Nanos::zero()) return;
   const std::int64_t weight = std::clamp<std::int64_t>(span / kNotice, 1, kMostWeight);
   if (late > kHeldUp) {
     hold_ups_ += kEndsPerHoldUp * (weight + std::min(late / span, kMostWeight - weight));
   } else {
-    hold_ups_ = std::max<std::int64_t>(hold_ups_ - weight * (state_ == State::kWary ? 1 : kPatience), 0);
+    hold_ups_ = std::max<std::int64_t>(
+        hold_ups_ - weight * (state_ == State::kWary || is_in_crowd_ ? 1 : kPatience), 0);
   }
 }
 
-// A lead hides a late wake-up from the wait's end. So beside a neighbour that is held up, the wake-up itself
-// counts.
-void Crowding::note_wake_up(Nanos delay, RawTime held_up) {
-  const bool may_be_own = held_up <= began_ + spell_;
-  has_held_up_neighbour_ = !may_be_own && std::chrono::abs(asked_ - held_up) < kHeededFor;
-  if (has_held_up_neighbour_) note_end(delay, kNotice);
+// A lead hides a late wake-up from the wait's end. So in a crowd the wake-up itself counts. A thread that
+// outranks the crowd wakes promptly, and goes on as before.
+void Crowding::note_wake_up(Nanos delay, RawTime crowded_since) {
+  is_in_crowd_ = crowded_since > began_ + spell_ && std::chrono::abs(asked_ - crowded_since) < kHeededFor;
+  if (is_in_crowd_) note_end(delay, kNotice);
 }
 
 Nanos Crowding::limit(Nanos wanted, Nanos prompt, Nanos span, RawTime now) {
@@ -133,7 +147,7 @@ Nanos Crowding::limit(Nanos wanted, Nanos prompt, Nanos span, RawTime now) {
     began_ = now;
     hold_ups_ = 0;
   }
-  const bool was_crowded = next_spell() > Nanos::zero() || has_held_up_neighbour_;
+  const bool was_crowded = next_spell() > Nanos::zero();
   state_ = std::chrono::abs(now - began_) < spell_ ? State::kGivingWay
            : was_crowded                           ? State::kWary
                                                    : State::kFree;
@@ -172,7 +186,7 @@ Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctua
 void Approach::end(Nanos late) const {
   crowding.note_end(late, Nanos{span_ns});
   if (late > kHeldUp && span_ns > 0 && crowding.gives_way())
-    held_up_here().store(crowding.last_asked(), std::memory_order_relaxed);
+    held_up_here().note(&crowding, crowding.last_asked());
 }
 
 // AddressSanitizer does not see a cancellation unwind this frame, and would leave it poisoned.
@@ -185,7 +199,7 @@ void Approach::end(Nanos late) const {
   if (ready > 0 || (ready < 0 && errno == EINTR)) return false;
   const RawTime woke = reader.counter().now();
   wake_ups.learn(woke - due, woke);
-  crowding.note_wake_up(woke - due - wake_ups.prompt(), held_up_here().load(std::memory_order_relaxed));
+  crowding.note_wake_up(woke - due - wake_ups.prompt(), held_up_here().crowded_since());
   return true;
 }
 

@@ -2,6 +2,8 @@
 // as its wake-ups have lately been late. journal/sleeping-wait.md has the designs that were compared.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <optional>
 
@@ -52,6 +54,23 @@ class WakeUps {
   RawTime rested_until_{};  // Its sleeps so far keep the kernel's throttle off it until then.
 };
 
+// The last few threads of this process that were held up on one CPU though they gave way. Fewer are no crowd,
+// but the loops of a controller that wait for each other's work. A torn entry only misleads for a moment.
+class HeldUpThreads {
+ public:
+  void note(const void* thread, RawTime now);
+
+  // Each of them has been held up since then.
+  [[nodiscard]] RawTime crowded_since() const;
+
+ private:
+  struct Entry {
+    std::atomic<const void*> thread{};
+    std::atomic<RawTime> time{};
+  };
+  std::array<Entry, 4> entries_{};
+};
+
 // Whether one thread's spin does more harm than good. Threads that share a core wait for each other's spins,
 // learn longer ones from that, and end up later than plain sleeps. So a thread that keeps being held up in
 // spite of its spin *gives way* for a while: it hardly spins, and wakes as seldom as a backup. See
@@ -61,8 +80,8 @@ class Crowding {
   // A wait of length `span` has ended so `late`.
   void note_end(Nanos late, Nanos span);
 
-  // It has woken by `delay` later than promptly. A thread that gives way was last `held_up` on its CPU then.
-  void note_wake_up(Nanos delay, RawTime held_up);
+  // It has woken by `delay` later than promptly. `crowded_since` is that of its CPU's HeldUpThreads.
+  void note_wake_up(Nanos delay, RawTime crowded_since);
 
   // Begins or ends a spell of giving way, and says what becomes of a lead that is `wanted`. `prompt` is that
   // of WakeUps.
@@ -73,17 +92,13 @@ class Crowding {
   [[nodiscard]] bool gives_way() const { return state_ == State::kGivingWay; }
 
  private:
-  enum class State : std::uint8_t {
-    kFree,
-    kGivingWay,
-    kWary
-  };  // It is wary after a spell, or beside another's.
+  enum class State : std::uint8_t { kFree, kGivingWay, kWary };  // It is wary for a while after a spell.
 
   std::int64_t hold_ups_ = 0;  // Late ends add to it, and punctual ones drain it.
   RawTime began_{};            // These two are of the last spell.
   Nanos spell_{};
   RawTime asked_{};
-  bool has_held_up_neighbour_ = false;
+  bool is_in_crowd_ = false;
   State state_ = State::kFree;
 };
 

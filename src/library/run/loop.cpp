@@ -194,7 +194,10 @@ bool Loop::pass_to(std::int64_t time, const Aim& aim) {
   own.counted_until.store(for_command, std::memory_order_relaxed);
   if (aim.on_tick && aim.fix.trusted) own.kept_until.store(for_command, std::memory_order_relaxed);
   if (periods > 1) own.late += periods - 1;
-  note_overrun(periods > 1 || aim.left < -period_, for_command);
+  // A loop that is catching up after a stall is late too, but less so each time.
+  const std::int64_t lag = std::max<std::int64_t>(-aim.left, 0);
+  const bool falls_behind = std::exchange(lag_, lag) < lag && lag > period_;
+  note_overrun(periods > 1 || falls_behind, for_command + lag);
   fired_ = time;
   return true;
 }
@@ -202,7 +205,7 @@ bool Loop::pass_to(std::int64_t time, const Aim& aim) {
 // A faster loop's spins may be why it has overrun from the start.
 void Loop::doubt_period() {
   trials_left_ = 3;
-  ban_spins(program_now(CLOCK_MONOTONIC) - ahead_of_command().monotonic);
+  if (!has_tally()) ban_spins(program_now(CLOCK_MONOTONIC) - ahead_of_command().monotonic);
 }
 
 void Loop::note_overrun(bool has_overrun, std::int64_t time) {

@@ -122,6 +122,14 @@ class Sleeper {
                     since_last < loop_.period() + loop_.delay() && ticks_.has_left_out_a_sleep(now);
   }
 
+  // A delay costs the loop a sleep in period after period, and a slow pass only once.
+  void weigh_omission() {
+    constexpr int kWeight = 8;
+    const bool counts = std::exchange(has_omitted_, false) && !sleeps_when_late_ && loop_.delay() != 0;
+    omissions_ = std::clamp(omissions_ + (counts ? kWeight : -1), 0, 3 * kWeight);
+    if (omissions_ > 2 * kWeight) loop_.refuse_delay();
+  }
+
   void learn(std::int64_t deadline, std::int64_t now) {
     const Schedule& schedule = ledger()->schedule;
     const std::int64_t spare = std::exchange(spare_, deadline - now);  // At the sleep before.
@@ -166,8 +174,7 @@ class Sleeper {
       const TrustPoll trust = poll_trust();
       if (trust.interrupted) return EINTR;
       loop_.follow(trust.fix, is_tick);
-      if (std::exchange(has_omitted_, false) && !sleeps_when_late_ && loop_.delay() != 0)
-        loop_.refuse_delay();
+      if (is_tick && spare == 0) weigh_omission();
       const Aim aim = loop_.aim_at(deadline, trust.fix);
       loop_.stay_leader(aim.time);
       if (is_tick && spare == 0) tell_agent(aim);
@@ -194,8 +201,9 @@ class Sleeper {
   std::uint64_t readings_ = 0;
   std::uint64_t readings_at_expiry_ = 0;
   int first_sleeps_ = 0;
+  int omissions_ = 0;
   bool has_several_ = false;
-  bool has_omitted_ = false;       // Since its last wait.
+  bool has_omitted_ = false;       // Since its last tick.
   bool sleeps_when_late_ = false;  // It has named a deadline which it knew to have passed.
   bool from_reading_ = false;      // The thread read the clock before it named its last deadline.
 };

@@ -217,7 +217,6 @@ TEST_F(Wait, SleepsAgainSoonAfterWakeUpsWereLate) {
 
 // As the manual says. So a count of sleeps on the real timer would measure the machine.
 TEST_F(Wait, OnlySpinsFor50MsAfterABurstOfLateWakeUps) {
-  rig.advance(1000s);  // Far from the times at which other tests' threads were held up.
   std::jthread([&] {
     Timer timer(rig);
     ASSERT_EQ(timer.waits_that_slept(clock, 250us, 100, 50us), 100);
@@ -267,17 +266,26 @@ TEST(Crowding, ALoneLoopKeepsItsSpinThroughStallsAndOneLateTickInTwenty) {
   }
 }
 
-TEST(Crowding, ALongSpinIsCutShortWhileANeighbourThatGivesWayIsStillHeldUp) {
+TEST(Crowding, BesideACrowdAThreadGivesWayOnlyIfItsOwnWakeUpsAreLate) {
   Crowding crowding;
   const auto lead_after = [&](Nanos delay, Nanos held_up, Nanos now) {
     static_cast<void>(crowding.limit(600us, 50us, 1ms, RawTime{now}));
     crowding.note_wake_up(delay, RawTime{held_up});
     return crowding.limit(600us, 50us, 1ms, RawTime{now});
   };
-  EXPECT_LT(lead_after(0us, 10s, 10s), 200us);
-  EXPECT_EQ(lead_after(0us, 10s, 12s), 600us);
+  for (int wake = 0; wake < 500; ++wake) ASSERT_EQ(lead_after(0us, 10s, 10s), 600us);
+  for (int wake = 0; wake < 500; ++wake) ASSERT_EQ(lead_after(wake % 10 == 0 ? 200us : 0us, 10s, 12s), 600us);
   for (int wake = 0; wake < 500; ++wake) lead_after(wake % 10 == 0 ? 200us : 0us, 13s, 13s);
-  EXPECT_EQ(lead_after(0us, 13s, 13s), 50us) << "it wakes as late as the neighbour, so it gives way too";
+  EXPECT_EQ(lead_after(0us, 13s, 13s), 50us) << "it wakes as late as the crowd, so it gives way too";
+}
+
+TEST(Crowding, ThreeLoopsThatAreHeldUpAreNoCrowd) {
+  HeldUpThreads held_up;
+  const std::array<int, 4> threads{};
+  for (int tick = 0; tick < 100; ++tick) held_up.note(&threads[tick % 3], RawTime{10s + 1ms * tick});
+  EXPECT_EQ(held_up.crowded_since(), RawTime{});
+  held_up.note(&threads[3], RawTime{11s});
+  EXPECT_EQ(held_up.crowded_since(), RawTime{10s + 97ms});
 }
 
 // Teaches it wake-ups that are spread evenly up to `latest`, but for `stalled` in a hundred, and returns how

@@ -139,6 +139,20 @@ TEST(SleepingLoop, AFastLoopDoesNotSpinWhileASlowerOneOnItsCpuOverruns) {
   }
 }
 
+TEST(SleepingLoop, AFastLoopGoesOnSpinningWhileASlowerOneCatchesUpAfterAStall) {
+  play({.has_one_cpu = true}, [] {
+    start_thread([] {
+      Nanos deadline = time_with_phase(10ms, 0ms);
+      run_loop(deadline, 10ms, 5);
+      idle(100ms);
+      run_loop(deadline, 10ms, 20);
+    });
+    Nanos deadline = time_with_phase(1ms, 0ms);
+    run_loop(deadline, 1ms, 200);
+    EXPECT_TRUE(is_on_tick(1ms));
+  });
+}
+
 // The phase moves while the clock is untrusted, and the trust returns `after` a tick. Gives how many of the
 // loop's firings were on neither phase.
 int firings_between_the_phases(Nanos period, Nanos leap, Nanos after) {
