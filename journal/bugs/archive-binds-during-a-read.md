@@ -1,8 +1,8 @@
-# With the tarball's library in a dynamic program, a read can overflow a signal handler's stack
+# With the tarball's library in a dynamic program, a read could overflow a signal handler's stack
 
 **Found by** the tester of the clients, on the tarball of 0.8.0.
 
-**How it shows.** A program read the clock in a handler, on a signal stack of 8,192 bytes, and its clock page was deleted. The manual says that a read needs 4 KiB there.
+**How it showed.** A program read the clock in a handler, on a signal stack of 8,192 bytes, and its clock page was deleted. The manual says that a read needs 4 KiB there.
 
 | how the program had the library | bytes that the read used | on 8,192 bytes |
 |---|---|---|
@@ -14,6 +14,8 @@ A cut page and a lost region did the same. The kernel's own frame took 2,960 byt
 
 **Cause.** `libcotime.so` is linked with `-z now`, so that no read looks up a symbol. The archive has the same objects, but the application links them, and by default it binds lazily. The first read that follows a new page then makes the first call of some function of the C library. The loader looks that up, and first saves the vector registers on the stack.
 
-**Not tried.** The library's objects could be compiled with `-fno-plt`.
+**Fix.** The library's objects are compiled with `-fno-plt`, so the loader binds their calls when it loads the program, however that was linked.
 
-**Test.** `test_no_read_looks_up_a_symbol_in_a_shared_object_that_holds_the_library`, in tests/packaging/test_static.py, is expected to fail with lazy binding. It asks the loader what it has bound, since the bytes depend on the processor.
+**Cost.** It was not measured.
+
+**Test.** `test_no_read_looks_up_a_symbol_in_a_shared_object_that_holds_the_library`, in tests/packaging/test_static.py, with lazy binding too. It asks the loader what it has bound, since the bytes depend on the processor.

@@ -9,7 +9,6 @@ import pytest
 
 from guide import commands_in
 from image import FILES, REAL_TIME_KERNEL, STOCK_KERNEL, Image
-from known_bug import known_bug, the_bug
 from rig import PACKAGES, PREFIX, SOURCE, agent_command, daemon_command, run, unpack, wait_for
 from vm import CAN_SYNC, Judge, Vm, provision
 
@@ -163,8 +162,7 @@ def test_the_library_shows_only_its_interface_and_has_all_of_its_fault_table(bui
     assert table_size(built / "controller-small") == table_size(shared)
 
 
-@pytest.mark.parametrize("binding", [
-    "now", pytest.param("lazy", marks=known_bug("archive-binds-during-a-read"))])
+@pytest.mark.parametrize("binding", ["now", "lazy"])
 def test_no_read_looks_up_a_symbol_in_a_shared_object_that_holds_the_library(binding, built, plant):
     """A look-up saves the vector registers on the stack, for which a signal handler may have no room."""
     holder, follower = plant.folder / "holder.so", plant.folder / "follower"
@@ -176,8 +174,7 @@ def test_no_read_looks_up_a_symbol_in_a_shared_object_that_holds_the_library(bin
     said = run(follower, plant.clock("press"), env={"LD_DEBUG": "bindings"}, timeout=60).stderr
     opening, reading = said.split("only reads follow")
     assert f"binding file {holder}" in opening
-    with the_bug():
-        assert f"binding file {holder}" not in reading
+    assert f"binding file {holder}" not in reading
 
 
 def test_the_static_command_runs_a_glibc_program_and_writes_a_capture(built, regions, start, tmp_path):

@@ -7,6 +7,10 @@ add_library(cotime::cotime ALIAS cotime)
 target_link_libraries(cotime PRIVATE cotime_library)
 # Pairing two results into one vector store makes it wait for both, through memory.
 target_compile_options(cotime PRIVATE -fno-tree-slp-vectorize)
+# An application that links the archive may bind lazily, and a look-up takes more stack than a signal handler has.
+foreach(part IN ITEMS cotime cotime_library cotime_clock cotime_platform)
+  target_compile_options(${part} PRIVATE -fno-plt)
+endforeach()
 target_include_directories(cotime PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                          $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_options(cotime PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
