@@ -374,10 +374,10 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
-| [With the tarball's library in a dynamic program, a read can overflow a signal handler's stack](archive-binds-during-a-read.md) | **open** |
 | [A Python handler that runs as a wait begins is told of cotime's pipe](python-handler-is-told-of-the-pipe.md) | **open** |
 | [Two cycles on one event loop fired out of order](two-cycles-on-one-loop-fire-late.md) | **open** |
 | [A forked child's check takes the notice of its parent's watch](inherited-watch-takes-the-notice.md) | **open** |
+| [With the tarball's library in a dynamic program, a read could overflow a signal handler's stack](archive-binds-during-a-read.md) | fixed |
 | [A backup thread silenced the descriptor for a tick that it could not take](backup-silences-the-descriptor.md) | fixed |
 | [Cancelling a thread that used a watch or a bridge aborted the program](cancelled-thread-aborts-in-a-close.md) | fixed |
 | [A forked child's signal ends its parent's wait in Python](childs-signal-ends-a-python-wait.md) | fixed |
