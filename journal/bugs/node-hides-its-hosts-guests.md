@@ -14,6 +14,8 @@ A user who may not write the folder cannot read the regions, and keeps the guest
 | Take the host whenever `daemon.lock` exists | A VM with a stray daemon and no guests would be called healthy, whatever its own clock did |
 | Let the doctor check both sides | A page that a removed agent has left would still make a sound host broken |
 
-**Cost.** A script that runs `cotime status --json` as root on such a node now gets the host's answer, and needs `--clock /run/cotime/clock` for the old one.
+At first `status` changed sides too. The tester of the launches showed that this broke scripts which read its keys, and it gives no verdict, so it keeps the guest's side.
+
+**Cost.** A script that reads the JSON of the other four as root on such a node now gets the host's answer, and needs `--clock /run/cotime/clock` for the old one.
 
 **Test.** tests/tools/cli/test_host_and_guest.py.

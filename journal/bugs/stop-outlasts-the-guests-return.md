@@ -6,6 +6,7 @@
 
 **Cause.** When a guest is SYNCED, `Ledger::end_what_is_open` leaves alone each open line of the same boot with a lower number, since the agent's report should replace it. But a report holds only the last four dropouts, so the line stays open. The next boot ends it, with a length that reaches to that boot's first SYNCED.
 
-**Open.** Nothing has been tried. A guest that is SYNCED could also end each open line that is older than its report's four. The audit is right, since it goes by the record.
+**Fix.** A guest that is SYNCED ends each open line that its report no longer holds. A stop ends at that look, and any other dropout by the start of the report's oldest.
+That alone would stretch a stop which 0.8.0 has left open up to the day of the upgrade. So a reader also ends each stop where the record first has the guest SYNCED again. This mends the lines that 0.8.0 has stretched already, and those whose guest came back for too short a stay for the daemon to see.
 
-**Test.** `WatchTest.AStopEndsAtTheGuestsReturnHoweverManyDropoutsItHadElsewhere`, in tests/storage/events/watch_test.cpp.
+**Tests.** `AStopEndsAtTheGuestsReturnHoweverManyDropoutsItHadElsewhere` and the test after it in tests/storage/events/watch_test.cpp, `AStopThatWasLoggedAsTooLongEndsWhereTheRecordHasTheGuestBack` in host_history_test.cpp, and `DrawnMoves.*`.

@@ -76,7 +76,7 @@ Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::Gues
       confirmation_(report_, model, notes_in(report_).doubted_until),
       outside_(last_fix(report_)),
       widest_(report_.widest_recent_error) {
-  report_.agent_id = report_.consent_keeper = agent_id;
+  report_.agent_id = agent_id;
 }
 
 void Statistics::count_sample(const ptp::Sample& sample) {

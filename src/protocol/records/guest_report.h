@@ -1,5 +1,5 @@
 // What an agent tells the daemon about itself. Every field is eight bytes wide, and any bit pattern may come
-// from a hostile guest. No word is spare any more.
+// from a hostile guest.
 #pragma once
 
 #include <algorithm>
@@ -63,8 +63,7 @@ struct GuestReport {
   // once an exchange shows that the counter did not leap.
   Nanos booked_since_paired{};
   Nanos unbooked{};
-  // `agent_id` again. The programs of 0.7.0 distrust a report in which the two differ.
-  std::uint64_t consent_keeper = 0;
+  std::uint64_t spare = 0;       // An agent of 0.8.0 writes `agent_id` here.
   std::uint64_t shortfalls = 0;  // The agent's shortfall_bits().
 };
 static_assert(sizeof(GuestReport) == 760);

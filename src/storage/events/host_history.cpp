@@ -35,10 +35,18 @@ GuestSnapshot snapshot_of(const fs::path& region) try {
   return {};  // It has no region that can be read, so its log is all there is.
 }
 
+// The daemon may have missed a short stay, and 0.8.0 could leave a stop open until the guest's next boot.
+void end_at_return(Incident& stop, const Periods& proved) {
+  const auto back = std::ranges::upper_bound(proved, stop.began_utc, {}, &Period::since);
+  if (back == proved.end() || !stop.length) return;
+  stop.length = std::min(*stop.length, clamped(Int128{back->since.count()} - stop.began_utc.count()));
+}
+
 // A guest that has been reverted dates that from its snapshot, and so across the time that it has undone.
 void trim_to_record(std::vector<Incident>& incidents, const Periods& proved) {
   Nanos reached = Nanos::min();
   for (Incident& one : incidents) {
+    if (is_absence(one.cause)) end_at_return(one, proved);
     if (!one.key.is_dropout || is_absence(one.cause) || (!one.length && !one.is_open())) continue;
     const Nanos end =
         one.length ? clamped(Int128{one.began_utc.count()} + one.length->count()) : one.logged_utc;

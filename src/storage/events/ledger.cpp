@@ -17,6 +17,12 @@ bool start_together(const Incident& one, const Incident& other) {
   return length_until(one, other.began_utc) + length_until(other, one.began_utc) < kSlewed;
 }
 
+// Whether that dropout is among those of a report whose next one would be `next`.
+bool is_in_report(const Incident::Key& key, const Incident::Key& next) {
+  return key.boot == next.boot && key.number < next.number &&
+         next.number - key.number <= records::DropoutHistory{}.recent.size();
+}
+
 class Ledger {
  public:
   Ledger(std::vector<Incident> standing, const Periods& proved)
@@ -90,22 +96,30 @@ class Ledger {
       if (&incident == presumed) {
         incident.cause = kWithdrawn;
         news_.push_back(incident);
-      } else if (incident.key.boot != next.boot || incident.key.number >= next.number) {
-        const Nanos now = synced.incident.began_utc;
-        const Nanos booted = incident.key.boot == next.boot ? now : synced.first_synced.value_or(now);
-        const Nanos end = booted > incident.began_utc ? booted : now;
-        if (before_a_stop || incident.logged_utc >= synced.outside_since) {
-          incident.length = length_until(incident, end);
-          // Only the lost report could have told a long pause from a dead agent. No marker announces a boot.
-          if (incident.cause == name(records::Cause::kMarker) && end < now &&
-              incident.length > records::kExplainedByMarker)
-            incident.cause = kGuestRebooted;
-        } else {
-          incident.ended_by = end;
-        }
-        news_.push_back(incident);
+      } else if (!is_in_report(incident.key, next)) {
+        end_untold(incident, synced, before_a_stop || incident.logged_utc >= synced.outside_since);
       }
     }
+  }
+
+  // No report will give this one's end. It `was_seen` to last until about now.
+  void end_untold(Incident& incident, const Fact& synced, bool was_seen) {
+    const Incident::Key& next = synced.incident.key;
+    const bool has_rebooted = incident.key.boot != next.boot;
+    // The report's oldest dropout may have begun on another host, so it does not end a stop on this one.
+    const bool is_older = has_rebooted || (incident.key.number < next.number && !is_absence(incident.cause));
+    const Nanos now = synced.incident.began_utc;
+    const Nanos end = is_older && synced.first_synced > incident.began_utc ? *synced.first_synced : now;
+    if (was_seen) {
+      incident.length = length_until(incident, end);
+    } else {
+      incident.ended_by = end;
+    }
+    // Only the lost report could have told a long pause from a dead agent. No marker announces a boot.
+    if (has_rebooted && end < now && incident.cause == name(records::Cause::kMarker) &&
+        incident.length > records::kExplainedByMarker)
+      incident.cause = kGuestRebooted;
+    news_.push_back(incident);
   }
 
   // A guest that was SYNCED has had its stop presumed, unless that was lost. The stop then has its own key.

@@ -28,6 +28,7 @@ void show(const nlohmann::json& survey, const StatusArguments& arguments) {
 }
 
 int show_status(const Command& command, StatusArguments& arguments) {
+  arguments.subject.prefer_guest();  // It gives no verdict, and scripts read its keys.
   if (arguments.watch && !arguments.json && ::isatty(STDOUT_FILENO) != 0) {
     top::watch([&] { return arguments.subject.survey(command); }, top::Interval{arguments.interval_s});
     return kExitFine;

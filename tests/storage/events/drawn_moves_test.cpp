@@ -256,10 +256,11 @@ Nanos check_verdicts(const Claims& claims, const MovingVm& play, const Periods& 
 void check_lines(const std::vector<nlohmann::json>& lines, const MovingVm& play, const Periods& proved) {
   const Periods outside = without({{kPlayBegins, play.now}}, merged(play.synced));
   for (const nlohmann::json& line : lines) {
-    if (line.at("length_ns").is_null() || is_absence(line.at("cause").get<std::string>())) continue;
+    if (line.at("length_ns").is_null()) continue;
     const Nanos began{line.at("began_utc_ns").get<std::int64_t>()};
     const Period period{began, began + Nanos{line.at("length_ns").get<std::int64_t>()}};
     EXPECT_LE(shared_by(period, proved), kSlack) << line << " " << text_of(period);
+    if (is_absence(line.at("cause").get<std::string>())) continue;  // Its end may be the daemon's next look.
     EXPECT_TRUE(std::ranges::any_of(
         outside, [&](const Period& truth) { return std::chrono::abs(truth.until - period.until) <= kSlack; }))
         << line << " " << text_of(period);

@@ -151,6 +151,14 @@ TEST_F(HostHistoryTest, NoLineOfARevertCoversTimeThatIsProvedGood) {
   }
 }
 
+TEST_F(HostHistoryTest, AStopThatWasLoggedAsTooLongEndsWhereTheRecordHasTheGuestBack) {
+  record("press", {0s, 50s}, 1);
+  record("press", {60s, 300s}, 1);
+  log({{1, true, 1}, std::string(kGuestStopped), 50s, 250s}, 300s);
+  EXPECT_EQ(ask({}).events.at(0).at("length_ns"), Nanos{10s}.count());
+  EXPECT_THAT(ask({100s, 200s}).events, testing::IsEmpty());
+}
+
 TEST_F(HostHistoryTest, AWrongStretchHadEndedWhenItWasLogged) {
   log({{1, false, 1}, std::string(kWrongCause), 100s, 1h}, 101s);
   EXPECT_EQ(ask({0s, 1000s}).events.at(0).at("length_ns"), Nanos{1s}.count());

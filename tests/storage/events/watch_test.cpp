@@ -5,7 +5,6 @@
 #include "storage/events/ledger.h"
 #include "storage/events/timescales.h"
 #include "support/fake_agent.h"
-#include "support/known_bug.h"
 
 namespace cotime::events {
 namespace {
@@ -251,7 +250,15 @@ TEST_F(WatchTest, AStopEndsAtTheGuestsReturnHoweverManyDropoutsItHadElsewhere) {
   ASSERT_THAT(look(501s), testing::Contains("guest_rebooted 43+457"));
   const Incident stop = standing(lines).front();
   ASSERT_EQ(stop.cause, "guest_stopped");
-  known_bug("stop-outlasts-the-guests-return", stop.length.value_or(0s) <= 41s);
+  EXPECT_EQ(stop.length, 41s);
+}
+
+TEST_F(WatchTest, ADropoutThatTheReportNoLongerHoldsHadEndedByItsOldest) {
+  look(35s);
+  watch.note_gap(kUtcOffset + 100s);
+  for (const Nanos began : {30s, 60s, 70s, 80s, 90s}) recover(Cause::kMarker, began, 8s);
+  look(100s);
+  EXPECT_EQ(standing(lines).front().ended_by, kUtcOffset + 60s + 2 * kDatingError);
 }
 
 TEST_F(WatchTest, AGuestWhoseNextRegionStaysBlankHasStopped) {

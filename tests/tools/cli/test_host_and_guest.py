@@ -50,12 +50,13 @@ def test_no_command_clears_a_host_whose_other_guest_has_lost_its_time(machine):
     wait_for(lambda: machine.ask("audit", "press", "--since", "1s").returncode == 1, 30, "bad verdict")
 
     for words, code in ((["doctor"], 1), (["top", "--once"], 1), (["audit", "--since", "1s"], 1),
-                        (["events"], 0), (["status"], 0)):
+                        (["events"], 0)):
         answer = machine.ask(*words)
         assert answer.returncode == code and "press" in answer.stdout, answer
         assert answer.stderr.count("--clock /run/cotime/clock") == 1, answer
 
-    cell = machine.ask("doctor", "--cell", "--json")
-    assert '"side":"guest"' in cell.stdout and f"--regions {REGIONS}" in cell.stderr, cell
+    for words in ["doctor", "--cell"], ["status"]:
+        answer = machine.ask(*words, "--json")
+        assert '"side":"guest"' in answer.stdout and f"--regions {REGIONS}" in answer.stderr, answer
     own = machine.ask("status", "--clock", "/run/cotime/clock", "--json")
     assert '"side":"guest"' in own.stdout and not own.stderr, own
