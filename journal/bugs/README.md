@@ -545,7 +545,6 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A marked jump is logged as `found_wrong` if its marker is lost with the region](lost-marker-is-found-wrong.md) | **open** |
 | [A reboot that repeats dates hides the end of the last boot](reboot-repeats-unwatched-dates.md) | **open** |
 | [A process guest that is launched again stays unknown](relaunch-stays-unknown.md) | **open** |
-| [A reboot stretches an old `guest_stopped` over the time since the VM's return](stop-outlasts-the-guests-return.md) | **open** |
 | [Two steps of the system clock that nobody saw hide a second pass](two-unseen-steps-hide-a-pass.md) | **open** |
 | [A marker with no date makes the dropout before it planned](undated-marker-excuses-a-dropout.md) | **proved limit** |
 | [`audit` and `events` never ended beside a hung disk](audit-hangs-behind-the-daemon.md) | fixed |
@@ -650,6 +649,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Four wrong dates, lengths and causes in the agent's report](statistics-count-what-readers-never-had.md) | fixed |
 | [A stop just after a lost page left that loss uncounted](stop-after-a-lost-page-is-good.md) | fixed |
 | [A clean stop of the agent lost its last second of events](stop-loses-the-last-events.md) | fixed |
+| [A reboot stretches an old `guest_stopped` over the time since the VM's return](stop-outlasts-the-guests-return.md) | fixed |
 | [A stray folder among the host's logs made `cotime events` fail](stray-folder-fails-events.md) | fixed |
 | [The holdover before a long outage's dropout was called `unconfirmed`](strayed-line-confirms-nothing.md) | fixed |
 | [The time outside SYNCED takes in a jump of the counter](time-outside-synced-follows-the-counter.md) | fixed |
