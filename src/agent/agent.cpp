@@ -30,6 +30,7 @@
 #include "protocol/regions/inquiry.h"
 #include "protocol/regions/regions.h"
 #include "protocol/regions/replacement.h"
+#include "storage/store/disk_thread.h"
 
 namespace cotime::guest {
 namespace {
@@ -168,7 +169,7 @@ class Agent {
                  .recall = [this](const sync::FailureRecord& noted) { loop_.recall(noted); },
                  .counter = [this] { return writer_.counter_now(); }},
         services_(start_services(context_)),
-        control_(options_.clock, commands_) {}
+        control_(std::in_place, options_.clock, commands_) {}
 
   void run(const platform::StopSignal& stop, rescue::Pulses& pulses, const rescue::Rescuer& rescuer) {
     spdlog::info("publishing the clock at {}", options_.clock.string());
@@ -177,7 +178,7 @@ class Agent {
     for (std::uint64_t rounds = 0;;) {
       memory_lock.renew();  // The first time, which may be slow, comes before the watchdog expects a beat.
       monitor::log_shortfalls();
-      rescuer.listen_for(control_.owners_calls());
+      rescuer.listen_for(control_->owners_calls());
       if (!await_next_poll(stop, pulses)) break;
       context_.pacer->await_slack();
       mend_files();
@@ -194,6 +195,9 @@ class Agent {
       if (report.rounds != rounds) platform::send_sign_of_life();
       rounds = report.rounds;
     }
+    pulses.main.beat(store::kLastWait);
+    control_.reset();  // Its commands use the services.
+    std::erase_if(services_, [](const auto& service) { return service->is_slow_to_end(); });
     timing_.request_stop();
     timing_.join();
     hand_out_rounds();
@@ -259,7 +263,7 @@ class Agent {
             "epoch");
     });
     control_trouble_.attempt([this] {
-      if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
+      if (control_->mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
     });
     // Whoever still reads by the old region, for want of a new page, must have no bound.
     if (!options_.regions.empty() && link->region_mapping() != before->region_mapping())
@@ -311,7 +315,7 @@ class Agent {
        {"suspend", {[this](const json&) { return prepare_for_suspend(loop_, commands_.ending); }}}}};
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;
-  control::Server control_;
+  std::optional<control::Server> control_;
   monitor::Trouble link_trouble_{Shortfall::kRegions};
   monitor::Trouble control_trouble_{Shortfall::kControlSocket};
   monitor::Trouble page_trouble_;

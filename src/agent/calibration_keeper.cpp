@@ -90,6 +90,8 @@ class CalibrationKeeper final : public Service {
     return starting ? std::clamp<Nanos>(waited, kStartingPoll, kIdlePeriod) : kIdlePeriod;
   }
 
+  [[nodiscard]] bool is_slow_to_end() const override { return true; }  // It waits for its disk.
+
  private:
   void keep_own_copy(store::Disk& disk) {
     const auto visit = [&disk, pacer = context_.pacer](const std::function<void()>& work) {

@@ -89,6 +89,8 @@ class Service {
   // The longest that it can now wait for its next tick. Ticks may come sooner. With a shorter period
   // than this one, it also gets ticks between those polls.
   [[nodiscard]] virtual Nanos period() { return kIdlePeriod; }
+  // Such a service is ended while the time is still kept, and so is not shown the last rounds.
+  [[nodiscard]] virtual bool is_slow_to_end() const { return false; }
 };
 
 }  // namespace cotime::guest

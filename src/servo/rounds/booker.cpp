@@ -113,8 +113,9 @@ Nanos Booker::choose_period(const Outcome& outcome) const {
   } else if (auto_rate_) {
     // In a crowd, a guest with time in hand leaves the cores and the daemon to those that have none. The
     // period is rounded up, and many tries must still fit in that time. A wrong stated rate must show in time
-    // too.
-    const Nanos spare = synchronizer_.holdover_margin() - sync::kRideThrough;
+    // too. A wide envelope may never give the margin for an outage, so none is kept back.
+    const Nanos kept = synchronizer_.evidence().has_wide_envelope() ? Nanos::zero() : sync::kRideThrough;
+    const Nanos spare = synchronizer_.holdover_margin() - kept;
     const Nanos room = guests() * kRoundCost / (watches() ? cores_ : 1);
     least = std::max(least, std::min({room, spare / (kTriesInMargin * 3 / 2),
                                       synchronizer_.checked_margin() / 4, kSlowestPeriod}));

@@ -46,6 +46,15 @@ bool takes_a_side(const Acquisition::Round& round, double nearest) {
   return std::abs(round.clock - nearest) > real(kSyncedLimit) || (round.unsteered && round.clock < nearest);
 }
 
+// After a marker the proof grows by 1%, so in a round that is held up it soon covers a clock that was far
+// off. The declared envelope still tells the side.
+Interval likely_offset(const Proved& proved, const Acquisition::Round& round) {
+  const Proved& then = round.at_exchange;
+  const double drift = (round.known.limit + std::abs(round.known.value)) * real(proved.at - then.at);
+  const Interval likely = proved.offset.intersect({then.offset.low - drift, then.offset.high + drift});
+  return round.sampled && !likely.empty() ? likely : proved.offset;
+}
+
 }  // namespace
 
 void Acquisition::restart() {
@@ -95,11 +104,11 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, const StateE
                                               const Round& round) {
   const double nearest = proved.offset.clamp(round.clock);
   const bool far_off = std::abs(round.clock - nearest) > real(kSyncedLimit);
-  if (takes_a_side(round, nearest)) {
+  if (const double likely = likely_offset(proved, round).clamp(round.clock); takes_a_side(round, likely)) {
     // After a narrow interval, only a young frequency or a long slew can be the cause. The rounds were good.
     if (was_wide_) since_.reset();
     done_ = false;
-    side_ = round.clock < nearest ? Side::kBehind : Side::kAhead;
+    side_ = round.clock < likely ? Side::kBehind : Side::kAhead;
   }
   if (round.sampled) {
     if (!since_) rounds_ = 1;

@@ -47,6 +47,7 @@ class Acquisition {
     bool unsteered = false;  // The clock stands, or runs free.
     bool fresh = false;      // The proof is too young to hold anything from before a silence.
     bool stated = false;     // The estimate's frequency is the one that the host has stated.
+    Proved at_exchange;      // What the last one proved, before it aged.
   };
 
   // A clock that is still on its way keeps to its edge.

@@ -16,10 +16,9 @@ constexpr double kUsableRoom = 0.8;
 
 }  // namespace
 
-Margin::Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch)
-    : evidence_(evidence), proved_(proved), epoch_(epoch) {
-  ClockModel middle =
-      evidence.model_along({proved.at, proved.offset.middle(), proved.frequency.middle()}, proved, epoch);
+Margin::Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch, double frequency)
+    : evidence_(evidence), proved_(proved), epoch_(epoch), frequency_(frequency) {
+  ClockModel middle = evidence.model_along({proved.at, proved.offset.middle(), frequency}, proved, epoch);
   middle.bound.initial += kRoundingRoom;
   end_ = std::max(synced_end(middle), proved.at);
 }
@@ -41,10 +40,11 @@ std::optional<ClockModel> Margin::synced_model(double offset, const ClockModel& 
   if (span <= 0) return std::nullopt;
 
   // Room is left at the end only if a shared oscillator's trust runs out first.
-  const double growth = (proved_.frequency.width() + proved_.drift * span) / 2 * span;
+  const double growth = (proved_.frequency.farthest_from(frequency_) + proved_.drift * span / 2) * span;
   const double left = std::max(room() - growth - 3 * real(kRoundingRoom), 0.0);
-  const double aside = offset - proved_.offset.middle();
-  const double frequency = proved_.frequency.middle() - (aside - std::clamp(aside, -left, left)) / span;
+  // A clock that keeps off the middle frequency must not make for the middle offset either.
+  const double aside = frequency_ == proved_.frequency.middle() ? offset - proved_.offset.middle() : 0;
+  const double frequency = frequency_ - (aside - std::clamp(aside, -left, left)) / span;
 
   ClockModel model = evidence_.model_along({proved_.at, offset, frequency}, proved_, epoch_);
   model = joined_gently(tightened_until(model, end, proved_, evidence_.origin()), current);
@@ -59,7 +59,7 @@ std::optional<ClockModel> Margin::step_to_the_middle(const ClockModel& current, 
   Proved both = proved_;
   both.offset = proved_.offset.intersect({clock - error, clock + error});
   if (room() <= 0 || both.offset.empty()) return std::nullopt;
-  Margin narrower(evidence_, both, epoch_);
+  Margin narrower(evidence_, both, epoch_, frequency_);
   // The promise is in the clock's own time, which the step may put back.
   narrower.end_ = std::min(narrower.end_, synced_end(current) + kSyncedLimit);
   const double middle = both.offset.middle();

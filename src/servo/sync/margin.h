@@ -17,7 +17,8 @@ namespace cotime::sync {
 class Margin {
  public:
   // `proved` is what `evidence` proves when the next model starts. Both must outlive this.
-  Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch);
+  // The margin is longest at the middle of the proved frequencies, and shorter at any other `frequency`.
+  Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch, double frequency);
 
   [[nodiscard]] Nanos length() const { return end_ - proved_.at; }
 
@@ -48,6 +49,7 @@ class Margin {
   const Evidence& evidence_;
   const Proved& proved_;
   std::uint64_t epoch_;
+  double frequency_;
   RawTime end_;
 };
 

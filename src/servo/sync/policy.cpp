@@ -100,7 +100,12 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   if (shared_) last_shared_ = current.target;
   if (round.sampled()) last_sampled_ = now;
 
-  const Margin margin(round.evidence, round.proved, round.epoch);
+  // The middle of a young frequency may be far too fast for a clock that has just caught up.
+  const Interval& frequency = round.proved.frequency;
+  const bool young = !round.evidence.stated_frequency() && frequency.width() > kMatureFrequencyWidth;
+  const Margin margin(
+      round.evidence, round.proved, round.epoch,
+      young ? acquisition_.frequency_short_of(frequency.middle(), frequency) : frequency.middle());
   checked_margin_ = margin_by_exchanges(round.evidence, margin);
   // A stated rate brings SYNCED forward, but not the estimate, which on a noisy path needs as long as ever.
   const bool early = round.evidence.stated_frequency() && now - round.evidence.since() < kLongestEarly &&
@@ -199,9 +204,10 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   // A clock that has restarted at a marker has no bound of either kind.
   const bool unsteered = current.free_running ||
                          (current.bound.initial == kUnbounded && current.unchecked.initial == kUnbounded);
-  const std::optional<StateEstimate> course = acquisition_.aim(
-      round.proved, round.estimate,
-      {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered, fresh, stated});
+  const std::optional<StateEstimate> course =
+      acquisition_.aim(round.proved, round.estimate,
+                       {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered, fresh,
+                        stated, round.evidence.latest()});
   const double frequency =
       stated ? round.estimate.frequency
              : acquisition_.frequency_short_of(round.estimate.frequency, round.proved.frequency);

@@ -8,11 +8,6 @@
 #include "common/platform/detached.h"
 
 namespace cotime::store {
-namespace {
-
-constexpr std::chrono::seconds kLastWait{1};  // Time is still served meanwhile.
-
-}  // namespace
 
 bool Disk::visit(const std::function<void()>& work) {
   std::unique_lock lock{mutex_};

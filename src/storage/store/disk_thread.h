@@ -17,6 +17,9 @@
 
 namespace cotime::store {
 
+// For the disk, as a DiskThread ends. The program must still serve the time meanwhile.
+constexpr std::chrono::seconds kLastWait{1};
+
 // The loop's way to the disk.
 class Disk {
  public:

@@ -403,9 +403,7 @@ int rounds_a_second_among_480(double steering_limit_ppm) {
 TEST(AgentMachine, ACrowdMakesFewerRoundsOnASteeredReferenceToo) {
   constexpr int kUsual = 1s / kTick;
   EXPECT_LE(rounds_a_second_among_480(0), kUsual / 2 + 1);
-  const int steered = rounds_a_second_among_480(1);
-  known_bug("steered-crowd-never-slows-down", steered <= kUsual / 2 + 1);
-  EXPECT_LE(steered, kUsual + 1);
+  EXPECT_LE(rounds_a_second_among_480(1), kUsual / 2 + 1);
 }
 
 TEST(AgentMachine, ADaemonThatLivesAndSeldomAnswersDoesNotStartThe3SecondsAgain) {

@@ -276,24 +276,19 @@ def test_synced_lasts_as_promised_on_a_crushed_host_with_own_oscillators(tmp_pat
     assert broken <= {"recovery_3s"} and not report["failures"]
 
 
-def assert_no_overshoot_on_a_crushed_host(folder, seed, known_ns):
-    """`known_ns` is what the README says. A larger overshoot is a real failure."""
+def assert_no_overshoot_on_a_crushed_host(folder, seed):
     report = report_of_a_crushed_host(folder, seed)
     broken = {name for name, judged in report["promises"].items() if not judged["held"]}
-    assert broken <= {"recovery_3s", "no_overshoot"} and not report["failures"]
-    assert report["worst"]["overshoot_ns"]["value"] <= known_ns
-    with the_bug():
-        assert "no_overshoot" not in broken
+    assert broken <= {"recovery_3s"} and not report["failures"]
 
 
-@known_bug("synced-clock-runs-at-a-wide-middle")
-def test_a_clock_that_has_just_entered_synced_does_not_overshoot_in_a_silence(tmp_path):
-    assert_no_overshoot_on_a_crushed_host(tmp_path, seed=1020359, known_ns=700)
+@pytest.mark.parametrize("seed", [1015510, 1017275, 1020359])
+def test_a_clock_that_has_just_entered_synced_does_not_overshoot_in_a_silence(tmp_path, seed):
+    assert_no_overshoot_on_a_crushed_host(tmp_path, seed)
 
 
-@known_bug("held-up-round-forgets-its-side")
 def test_a_clock_keeps_to_the_side_that_an_exchange_of_a_held_up_round_proved(tmp_path):
-    assert_no_overshoot_on_a_crushed_host(tmp_path, seed=1018601, known_ns=6_200)
+    assert_no_overshoot_on_a_crushed_host(tmp_path, seed=1018601)
 
 
 @known_bug("stalled-crowd-enters-late")

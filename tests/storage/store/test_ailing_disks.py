@@ -12,7 +12,6 @@ from pathlib import Path
 
 import pytest
 from ailing_disk import broken, frozen, full, hung, mounted, own_mounts  # noqa: F401
-from known_bug import known_bug, the_bug
 from prerequisites import require
 from rig import PREFIX, cotime, of_each_thread, run, wait_for
 
@@ -185,19 +184,16 @@ def test_systemd_sees_a_crash_or_a_stop_while_the_disk_is_frozen(plant, ending, 
         assert plant.agents["press"].wait(RECOVERY_S) == status
 
 
-@known_bug("stop-beside-a-waiting-disk-keeps-no-time")
 def test_an_agent_keeps_the_time_while_its_stop_waits_for_a_frozen_disk(plant):
     """The stop waits for longer than the guest's margin of 1 s."""
     with frozen(plant.folder / "press"):
         plant.start_daemon()
-        plant.start_agent("press", env=supervised(plant))
+        plant.start_agent("press", env=supervised(plant) | WATCHED)
         wait_for(lambda: "calibration" in ask(plant, "status").get("shortfalls", []), 20, "hung write")
         wait_for(lambda: is_synced(plant), 20, "SYNCED")
         plant.agents["press"].terminate()
         assert plant.agents["press"].wait(20) == 0
-        status = plant.in_guest("press", "now")["status"]
-    with the_bug():
-        assert status == "SYNCED"
+        assert plant.in_guest("press", "now")["status"] == "SYNCED"
 
 
 def test_systemd_sees_a_crash_while_the_logs_disk_is_frozen(plant):
