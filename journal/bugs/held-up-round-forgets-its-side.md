@@ -1,6 +1,6 @@
 # A round that is held up after its first exchange forgets the clock's side
 
-**Found by** [a search of crushed hosts](synced-ends-before-its-promise.md) in virtual time. **Open.** Release 0.7.0 has it too.
+**Found by** [a search of crushed hosts](synced-ends-before-its-promise.md) in virtual time. **Fixed.** Release 0.7.0 has it too.
 
 **How it shows.** On 1 of [those 25,600 hosts](synced-clock-runs-at-a-wide-middle.md), a clock passes the truth by 6.2 µs after a pause. It is guest 3 of seed 1018601.
 It is in HOLDOVER, with a bound of 2 ms or more, and every reading is within its bound.
@@ -21,6 +21,6 @@ A clock that is known to be behind [runs at the lowest frequency that the counte
 **What this is not.** It looks like [the drift through a wide proof](clock-drifts-through-a-wide-proof.md), which is a proved limit. But there the exchange itself stalls, so the agent never learns the side.
 Here it had the evidence: at the declared 500 ppm, the counter could have made up only about 4 µs of the 14. So we do not count this case as proved.
 
-**Left to try.** Take the side from the proof as it was at the exchange, widened only by the declared envelope. No fix has been tried.
+**Fix.** The side comes from the proof as it was at the exchange, widened only by the declared envelope. The clock then goes to the proved edge, so a counter outside the envelope loses nothing by it. On that seed there is no overshoot now.
 
-**Test.** `test_a_clock_keeps_to_the_side_that_an_exchange_of_a_held_up_round_proved`, in tests/sim/virtual/test_fleet.py, replays that seed and is expected to fail. It fails outright above 6.2 µs, as judged, or if a bound is false.
+**Test.** `test_a_clock_keeps_to_the_side_that_an_exchange_of_a_held_up_round_proved`, in tests/sim/virtual/test_fleet.py, replays that seed.

@@ -9,7 +9,10 @@
 **Fixed for `cotime now`.** It gives such a user the page's time, with no bound and in a private epoch. It cannot see markers, so it believes the counter only to the end of the holdover margin.
 `cotime_open` gives `-ENODEV`, whose text names the agent.
 
-**Open for applications.** We built a handle that opens without the region, has no bound, and takes the loan when an agent is back. It worked, and three things went wrong.
+**Fixed for a restart.** If the page was published in the last second, `cotime_open` waits for the next agent. A restart takes some tens of milliseconds. The cost is that a refusal can take a second, as in a sandbox that hides both the region and the socket.
+`Membership.SuchAUserOpensTheClockWhileTheAgentRestarts` shows it.
+
+**Open for applications, if the agent stays down.** We built a handle that opens without the region, has no bound, and takes the loan when an agent is back. It worked, and three things went wrong.
 
 | found by | what | cure |
 |---|---|---|

@@ -1,6 +1,6 @@
 # On a steered reference, a crowd does not slow its rounds, and drops out
 
-**Found by** the tester of the core. **Open.**
+**Found by** the tester of the core. **Fixed.**
 
 **Promise.** No guest leaves SYNCED without a fault, and an overloaded host gets fewer rounds, not more.
 
@@ -21,6 +21,8 @@ Compilers ran on the same cores at idle priority throughout, so the number at wh
 The guests therefore keep their rate until `least_period` halves it, beyond 488 of them. That is why 500 do better than 480.
 By reading, the overload then feeds itself: `Policy::next_period` asks for four times the rate once a guest's margin is under 200 ms.
 
-**Not tried.** The crowd's period could take a share of the whole margin. Sixteen tries in 350 ms would leave room for 64 rounds a second.
+**Fix.** Under an envelope that is wider than the default, as a steered reference makes it, the crowd's period takes its share of the whole margin. That gives 64 rounds a second at 350 ms. It also holds back the quicker rate of a guest whose margin is falling.
 
-**Test.** `AgentMachine.ACrowdMakesFewerRoundsOnASteeredReferenceToo`, in tests/servo/rounds/agent_machine_test.cpp, is an expected failure. It counts one guest's rounds in virtual time, since the dropouts themselves need a machine that is slow enough.
+**Cost.** In such a crowd a guest rides out an outage that is 16 ms shorter, and sees a jump after 16 ms, as other crowds of own oscillators do.
+
+**Test.** `AgentMachine.ACrowdMakesFewerRoundsOnASteeredReferenceToo`, in tests/servo/rounds/agent_machine_test.cpp. It counts one guest's rounds in virtual time, since the dropouts themselves need a machine that is slow enough.

@@ -1,6 +1,6 @@
 # An agent that stops beside a waiting disk keeps no time for 1.2 s
 
-**Found by** the tester of the core. **Open.**
+**Found by** the tester of the core. **Fixed.**
 
 **Promise.** A guest keeps its margin through a restart of its agent, and no fault of a disk stops the time being served.
 
@@ -20,6 +20,6 @@ On a sound disk the stop took 12 to 20 ms, and no guest left SYNCED. Nor did any
 The comment on the first wait says that time is still served meanwhile. That holds only in the daemon, whose responders outlive its services.
 [An earlier fix](frozen-disk-delays-a-stop.md) measured these 1.2 s, but did not ask whether rounds went on in them.
 
-**Not tried.** The agent could end its calibration keeper before it stops the timing thread. Only the event log needs the last rounds.
+**Fix.** The agent closes its sockets and ends its calibration keeper while the rounds go on. The event log needs the last rounds, so its 0.2 s still come after them.
 
-**Test.** `test_an_agent_keeps_the_time_while_its_stop_waits_for_a_frozen_disk`, in tests/storage/store/test_ailing_disks.py, is an expected failure. The fixed wait outlasts its guest's margin on any machine.
+**Test.** `test_an_agent_keeps_the_time_while_its_stop_waits_for_a_frozen_disk`, in tests/storage/store/test_ailing_disks.py.

@@ -1,6 +1,6 @@
 # A clock that has just entered SYNCED can overshoot if exchanges stop
 
-**Found by** [a search of crushed hosts](synced-ends-before-its-promise.md) in virtual time. **Open.** Release 0.7.0 has it too.
+**Found by** [a search of crushed hosts](synced-ends-before-its-promise.md) in virtual time. **Fixed.** Release 0.7.0 has it too.
 
 **How it shows.** Eight guests have their own oscillators. Their agents are kept from running for 60% of the time, the daemon for 30%, and three exchanges in ten stall on each side.
 On 3 of the 25,600 such hosts from seed 1000000, a booting clock catches up from behind, enters SYNCED, and then passes the truth by more than the promised 250 ns.
@@ -21,11 +21,16 @@ That was 6 ppm or more too fast. No exchange narrowed the frequency for 150 ms o
 **What this is not.** The judge is right, since it reads the true time. [The drift through a wide proof](clock-drifts-through-a-wide-proof.md) needs a clock that does not know its side, and these knew that they were behind.
 It is the rest of [a young frequency's overshoot](young-frequency-outruns-the-first-step.md), whose fix keeps the frequency near its edge only in HOLDOVER.
 
-**Left to try.** No fix has been tried, and nobody has shown that there is none.
+**Fix.** While the proved frequency is over 10 ppm wide and the estimate rests on under twelve rounds, a SYNCED clock keeps its frequency near its edge too. The margin is worked out at that frequency, so entry goes by the shorter one.
 
-| idea | its likely cost |
-|---|---|
-| Keep the frequency near its edge in SYNCED too | The bound grows up to twice as fast, so the margin is shorter and there are more dropouts |
-| Enter SYNCED only once the proved frequency is narrow | These hosts [already miss the 3 s](stalled-crowd-enters-late.md), and would miss them more often |
+That alone left 264 ns on seed 1020359. A SYNCED model also makes for the middle of the offsets, which on so short a margin is several ppm. Such a model no longer does.
 
-**Test.** `test_a_clock_that_has_just_entered_synced_does_not_overshoot_in_a_silence`, in tests/sim/virtual/test_fleet.py, replays seed 1020359 and is expected to fail. It fails outright above 700 ns, as judged, or if a bound is false.
+| overshoot as judged, ns | 1015510 | 1017275 | 1020359 | the worst of 10,000 hosts | their late recoveries | their dropouts |
+|---|---|---|---|---|---|---|
+| 0.8.0 | 411 | 266 | 660 | 202 | 11,749 | 38,276 |
+| the frequency near its edge | 0 | 79 | 264 | 155 | 11,752 | 38,264 |
+| **and no course for the middle** | 0 | 14 | 108 | 155 | 11,752 | 38,268 |
+
+We had expected more dropouts, since the bound grows up to twice as fast. They did not come, probably because few clocks enter on so young a frequency.
+
+**Test.** `test_a_clock_that_has_just_entered_synced_does_not_overshoot_in_a_silence`, in tests/sim/virtual/test_fleet.py, replays the three seeds.

@@ -67,6 +67,14 @@ void take_observers_snapshot(const Files& files, ClockSnapshot& seen) {
   take_snapshot(shared, seen);
 }
 
+// The next one is then probably starting, as after an upgrade or a crash.
+bool has_just_had_an_agent(const Files& files) {
+  ClockSnapshot seen;
+  take_observers_snapshot(files, seen);
+  return seen.terms.is_set() &&
+         std::chrono::abs(seen.view.counter - seen.terms.published_at) < kPatienceAtOpening;
+}
+
 // The kernel knows that with no path to the file. False if /proc is hidden.
 [[gnu::noinline]] bool is_mapped_from_deleted_file(const void* mapping) {
   const auto wanted = reinterpret_cast<std::uintptr_t>(mapping);
@@ -144,6 +152,11 @@ Tracker::Tracker(const std::filesystem::path& page, Nanos patience, Role role)
 int Tracker::open_first(const Names& names, Nanos patience) {
   MappedFiles first;
   int failure = open(names, nullptr, patience / 2, first);
+  for (Nanos waited{}; failure == ENODEV && waited < patience && has_just_had_an_agent(*first);
+       waited += kRetry) {
+    ::usleep(kRetry / std::chrono::microseconds{1});
+    failure = open(names, nullptr, patience / 2, first);
+  }
   // The agent answered, but is busy or between two pages.
   for (Nanos waited{}; failure == EBUSY && waited < patience / 2 - kRetry; waited += 2 * kRetry) {
     ::usleep(kRetry / std::chrono::microseconds{1});

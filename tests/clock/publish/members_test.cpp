@@ -3,12 +3,15 @@
 #include <gtest/gtest.h>
 #include <sys/shm.h>
 
+#include <thread>
+
 #include "clock/page/confinement.h"
 #include "clock/page/loan.h"
 #include "clock/page/rig.h"
 #include "clock/page/socket_permit.h"
 #include "clock/page/unbounded_reading.h"
 #include "common/base/shortfalls.h"
+#include "library/api/api.h"
 #include "support/known_bug.h"
 
 namespace cotime::clock {
@@ -129,11 +132,30 @@ TEST_F(Membership, AUserWhoLacksOnlyTheAgentIsToldSo) {
   };
   EXPECT_EQ(result(), 0);
   rig.writer.reset();
+  rig.advance(2s);
   const int failure = result();
   known_bug("plain-user-needs-a-running-agent", failure == 0);
   EXPECT_EQ(failure, ENODEV);
   rig.start_agent();
   EXPECT_EQ(result(), 0) << "it lasts only until an agent is back";
+}
+
+TEST_F(Membership, SuchAUserOpensTheClockWhileTheAgentRestarts) {
+  fs::permissions(rig.sources.region, fs::perms::owner_all);
+  rig.writer.reset();
+  const pid_t user = quiet_fork();
+  if (user == 0) try {
+      if (!become(kUser, kOther)) ::_exit(2);
+      const cotime_clock clock(rig.page.c_str(), 60s);  // However slowly this machine starts the agent.
+      ::_exit(0);
+    } catch (const std::system_error&) {
+      ::_exit(1);
+    }
+  std::this_thread::sleep_for(200ms);
+  rig.start_agent();
+  int status = -1;
+  ::waitpid(user, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 
 TEST_F(Membership, SuchAUsersCommandStillGetsTheTimeWithNoBound) {
