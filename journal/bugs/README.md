@@ -36,10 +36,10 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
-| [A round that is held up after its first exchange forgets the clock's side](held-up-round-forgets-its-side.md) | **open** |
+| [A round that is held up after its first exchange forgets the clock's side](held-up-round-forgets-its-side.md) | fixed |
 | [On a slow path, a daemon that is often away keeps SYNCED from lasting](slow-path-and-absent-daemon-enter-late.md) | **open** |
 | [Guests that seldom meet the daemon need over 3 s](stalled-crowd-enters-late.md) | **open** |
-| [A clock that has just entered SYNCED can overshoot if exchanges stop](synced-clock-runs-at-a-wide-middle.md) | **open** |
+| [A clock that has just entered SYNCED can overshoot if exchanges stop](synced-clock-runs-at-a-wide-middle.md) | fixed |
 | [A refuted shared oscillator is trusted again after a file is lost while the agent is down](lost-file-forgets-a-refutation.md) | **open** |
 | [A clock inside a wide proof can drift through the truth](clock-drifts-through-a-wide-proof.md) | **proved limit** |
 | [A large step of the rate takes readings further than a round trip from their bound](large-step-of-rate-outruns-a-round-trip.md) | **proved limit**, which the promises now state |
@@ -227,7 +227,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
-| [On a steered reference, a crowd does not slow its rounds, and drops out](steered-crowd-never-slows-down.md) | **open** |
+| [On a steered reference, a crowd does not slow its rounds, and drops out](steered-crowd-never-slows-down.md) | fixed |
 | [Busy guests are late beside real-time loops of 80% or more, or at 64 to a core](busy-guests-beside-heavy-real-time-loops.md) | **open** |
 | [A crowd that boots at once on a few cores can take over 3 s](crowd-boots-late.md) | **open** |
 | [In a boot of 128 guests to a core, one that was early could drop out](dense-boot-outlasts-a-young-margin.md) | **open** in part, under [busy guests](busy-guests-beside-heavy-real-time-loops.md) |
@@ -488,7 +488,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
-| [An agent that stops beside a waiting disk keeps no time for 1.2 s](stop-beside-a-waiting-disk-keeps-no-time.md) | **open** |
+| [An agent that stops beside a waiting disk keeps no time for 1.2 s](stop-beside-a-waiting-disk-keeps-no-time.md) | fixed |
 | [A calibration that both disks lose is gone, and nothing says so](both-copies-lost-unreported.md) | **proved limit** |
 | [An acknowledged save was replaced on both disks by an older one that had failed](acknowledged-save-rolled-back.md) | fixed |
 | [Agents that share a state folder could erase each other's records](agents-erase-each-others-records.md) | fixed |

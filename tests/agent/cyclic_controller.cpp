@@ -45,10 +45,11 @@ int main(int argc, char** argv) {
   nanoseconds longest{};
   bool was_trusted = true;
   for (auto trusted_at = Steady::now(); !stopping; ++ticks) {
-    cotime_tick tick;
+    cotime_tick tick{};
     const int outcome = cotime_cycle_wait(cycle, &tick);
     const auto woke = Steady::now();
-    const bool trusted = outcome != COTIME_UNTRUSTED;
+    // A cycle also trusts a narrow bound in HOLDOVER, which comes and goes during a recovery.
+    const bool trusted = outcome < 0 ? was_trusted : tick.woke.status == COTIME_SYNCED;
     late += outcome == COTIME_LATE ? 1 : 0;
     dropouts += was_trusted && !trusted ? 1 : 0;
     if (trusted || was_trusted) trusted_at = woke;

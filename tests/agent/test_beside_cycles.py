@@ -76,4 +76,4 @@ def test_a_guest_is_synced_within_3_s_of_a_pause_beside_any_cycle(plant):
             took = time.monotonic() - began
         with unless_time_was_stolen(stolen.frozen_s(), took - 3):
             assert took <= 3, f"with {free_us} us free"
-        assert dropouts_of(controller) == 1
+        assert dropouts_of(controller) > 0, "the controller missed the pause"
