@@ -41,7 +41,7 @@ A tester of these fixes found five faults in them within twenty minutes. The mod
 | fault | cure |
 |---|---|
 | ptp4l stepped the card, and chronyd's sample from before that was small too. TAI was SYNCED and 0.2 s off for 17 to 31 s | chronyd's sample must have begun after ptp4l locked, by its age and its poll |
-| The card's readings stopped, and GLOBAL stayed for eight polls, which was 32 s | There is no estimate after two polls. The same case then took 7 s. At a poll of 16 s it still takes over 30 |
+| The card's readings stopped, and GLOBAL stayed for eight polls, which was 32 s | There is no estimate once the sample is older than two polls and 12 s. A sample is dated at the middle of its readings, so that is about 10 s after the last. At a poll of 16 s it still takes about 25. Two polls alone were too few: chronyd skips a poll that has under four readings, so one lost reading ended GLOBAL, and at a poll of 1 s TAI never settled. With a reading only every 2 s, GLOBAL is still lost for 3 s in 60. A longer wait would cure that, but keep a false GLOBAL for longer |
 | A sound chronyd that could not be asked kept TAI from ever being SYNCED | 160 s of the kernel's word stand in for its answer |
 | So did `time_source = "chronyd"` beside `cmdport 0`, since that setting had always dropped the deputy | It keeps the deputy |
 | Beside a hung chronyd each round took over a second, which passed for a stall. So an inherited estimate never ended | Only the time between two rounds counts |

@@ -26,13 +26,14 @@ bool is_named_as_card(const ChronyReport& chronyd) {
   return start == ('P' << 16 | 'T' << 8 | 'P') || start == ('P' << 16 | 'H' << 8 | 'C');
 }
 
-Nanos poll_of(const ChronyReport& chronyd) {
-  return std::chrono::seconds{1 << std::clamp<int>(chronyd.poll, 0, 24)};
+// chronyd skips polls until it has four readings. If a card is read only at each Sync, those may span 6 s.
+Nanos sampling_period(const ChronyReport& chronyd) {
+  return std::max<Nanos>(std::chrono::seconds{1 << std::clamp<int>(chronyd.poll, 0, 24)}, 6s);
 }
 
 // The first reading in chronyd's last sample is no older.
 Nanos sample_began(const ChronyReport& chronyd, Nanos now) {
-  return now - std::chrono::seconds{chronyd.sample_age_s} - 1s - poll_of(chronyd);
+  return now - std::chrono::seconds{chronyd.sample_age_s} - 1s - sampling_period(chronyd);
 }
 
 double size_of(Nanos span) { return std::abs(real(span)); }
@@ -122,7 +123,7 @@ SourceJudge::Chain SourceJudge::chain_of(const Links& links, Nanos now) {
     Chain chain = Chain::through(*chronyd, *ptp4l, is_timemasters);
     chain.card_read = sample_began(*chronyd, now);
     // chronyd gives a reference clock up only after eight polls.
-    const bool is_overdue = std::chrono::seconds{chronyd->sample_age_s} > 2 * poll_of(*chronyd);
+    const bool is_overdue = std::chrono::seconds{chronyd->sample_age_s} > 2 * sampling_period(*chronyd);
     if (is_overdue || *chain.card_read < card_may_step_) chain.error_ns.reset();
     return chain;
   }
@@ -155,7 +156,7 @@ bool SourceJudge::has_settled(const Chain& chain, const Links& links, Nanos now)
   const SourceState state = chain.source.state;
   const bool answers =
       state == SourceState::kFollowing || state == SourceState::kLost || state == SourceState::kUnknown;
-  const Nanos following = since(following_since_, chain.error_ns.has_value());
+  const Nanos following = since(following_since_, follows(chain.source));
   // Of a time daemon that cannot be asked, the kernel's word is all there is.
   if (since(unanswered_since_, !answers && links.kernel.standing.synchronized != 0) >= kFirstStepsLast ||
       (!links.chronyd && links.kernel.is_ntp_clients))

@@ -96,19 +96,27 @@ TEST_F(CopiedCard, ShowsNothingUntilChronydHasReadItSincePtp4lLocked) {
   EXPECT_TRUE(awaits_after(1min, card(SourceState::kLost, 2)));
   EXPECT_TRUE(awaits_after(6s, card(SourceState::kFollowing, 2)));
   EXPECT_FALSE(has_estimate());
-  EXPECT_FALSE(awaits_after(10s, card(SourceState::kFollowing, 2)));
+  EXPECT_FALSE(awaits_after(13s, card(SourceState::kFollowing, 2)));
   EXPECT_TRUE(has_estimate());
 }
 
 TEST_F(CopiedCard, MayHaveBeenSteppedJustBeforeTheDaemonsStart) {
   EXPECT_TRUE(awaits_after(6s, card(SourceState::kFollowing, 2)));
-  EXPECT_FALSE(awaits_after(2s, card(SourceState::kFollowing, 2)));
+  EXPECT_FALSE(awaits_after(4s, card(SourceState::kFollowing, 2)));
 }
 
-TEST_F(CopiedCard, GivesNoEstimateOnceChronydHasMissedTwoPolls) {
-  static_cast<void>(awaits_after(1min, card(SourceState::kFollowing, 8)));
+TEST_F(CopiedCard, SettlesThoughChronydSkipsPollsForWantOfReadings) {
+  for (std::uint32_t second = 0; second < 40; ++second) {
+    static_cast<void>(awaits_after(1s, card(SourceState::kFollowing, 3 + second % 9)));
+    EXPECT_TRUE(has_estimate()) << second;
+  }
+  EXPECT_FALSE(word.awaits_first_steps());
+}
+
+TEST_F(CopiedCard, GivesNoEstimateOnceChronydsSampleIsOverdue) {
+  static_cast<void>(awaits_after(1min, card(SourceState::kFollowing, 12)));
   EXPECT_TRUE(has_estimate());
-  static_cast<void>(awaits_after(1s, card(SourceState::kFollowing, 9)));
+  static_cast<void>(awaits_after(1s, card(SourceState::kFollowing, 13)));
   EXPECT_FALSE(has_estimate());
 }
 
