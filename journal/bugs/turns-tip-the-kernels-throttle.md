@@ -44,4 +44,7 @@ In the worst quarter of a second, normal tasks got a tenth of the gaps. The slow
 That rule leaves a turn that fits in one gap as it was, so the case of 94% at 1 kHz stays open. With it, 24 runs of 10 s at 85% and 8 kHz had no stop, and normal tasks always had 11% or more. At 94% and 1 kHz, 31 runs of 36 had one or more, so that test now waits for up to 100 s.
 We did not take the allowance for this, since it aims at 6% for normal tasks, which is no margin.
 
-**Tests.** tests/daemon/test_stopped_controllers.py holds the 85%. Its case of 94% is expected to fail.
+**A later look left it open.** In one run of 10 s each, normal tasks had 12.1% in the worst second at 85% and 8 kHz, and 5.5% at 94% and 1 kHz, with no stop. So at 94% the live case can pass on a quick machine, however long it waits.
+The allowance was not ported. Its survey takes all of a core's gaps for 10 ms each second, which guests with a short margin would pay for, and at 94% it had made guests late for their 3 s. Those rank above a controller that is past the advised share, and we could not run it on full hosts.
+
+**Tests.** tests/daemon/test_stopped_controllers.py holds the 85%, and the length of a stop at 94%. `LeavesNormalTasksATwentiethOfAnyCoreThatHadSoMuchWithoutIt` in tests/daemon/responder_boost_test.cpp is expected to fail. It gives the real rule of turns made-up gaps, so it shows the bug on any machine.

@@ -90,6 +90,11 @@ bool follow_folder(RegionFolder& folder, monitor::Trouble& trouble) {
   return trouble.attempt([&] { changed |= folder.refresh(); }) && changed;
 }
 
+// A guest that comes or goes need not wait for a tick, nor cause one.
+bool is_tick_due(const RegionFolder& folder, const ReferenceMonitor& reference_monitor, Nanos due) {
+  return !folder.only_guests_changed() || read_clock(CLOCK_MONOTONIC) >= due || reference_monitor.stirred();
+}
+
 // Whether a voided region has really gone can only be learned from the folder.
 PortTable without_voided(PortTable port_table) {
   std::erase_if(port_table.members,
@@ -205,7 +210,9 @@ void run_daemon(const Options& options) {
     const std::uint64_t admissions = folder.admissions();
     bool changed = false;
     relief.cover([&] { changed = follow_folder(folder, folder_trouble); });
-    if (changed) responders.adopt(folder.port_table());
+    if (folder.take_change_of_use() || changed) responders.adopt(folder.port_table());
+    const bool ticks = is_tick_due(folder, reference_monitor, due);
+    if (!changed && !ticks) continue;
     relief.cover([&] {
       if (changed) {
         briefer.follow(folder);
@@ -214,8 +221,7 @@ void run_daemon(const Options& options) {
       if (folder_trouble.stands()) require_no_rival(options.regions);
       orphans.follow(views_of(*responders.port_table()), folder.refused(), folder.stranded());
     });
-    // A guest that comes or goes need not wait for a tick, nor cause one.
-    if (folder.only_guests_changed() && read_clock(CLOCK_MONOTONIC) < due && !reference_monitor.stirred()) {
+    if (!ticks) {
       reference_monitor.tell_newcomers(responders.port_table()->admitted_after(admissions));
       announce(*responders.port_table(), info, reference.now(), &loaded, admissions);
       continue;
@@ -225,6 +231,7 @@ void run_daemon(const Options& options) {
     relief.note_tick();
     relief.cover([&] {
       briefer.tick();
+      folder.find_unused(reference.now());
       folder.note_reference(reference.timescale(), reference.code());
       tell_each(services, &Service::tick);
     });

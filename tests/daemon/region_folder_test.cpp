@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <thread>
 
 #include "daemon/reference/sleep_hook.h"
 #include "protocol/regions/regions.h"
@@ -36,7 +37,7 @@ class Admission : public testing::Test {
     return names;
   }
 
-  ScratchFolder scratch_;
+  ScratchFolder scratch_{"/dev/shm"};  // An overlay gives no leases.
   fs::path regions_ = scratch_.path() / "regions";
   platform::FaultPoints faults_;
   RegionFolder folder_{regions_, faults_};
@@ -66,6 +67,53 @@ TEST_F(Admission, OnlyAnEventThatNamesItCausesALookForTheNoticeOfASuspend) {
   std::ofstream(suspend_notice(regions_)).put('x');
   folder_.refresh();
   EXPECT_TRUE(folder_.notice_may_have_come());
+}
+
+class Departures : public Admission {
+ protected:
+  Departures() {
+    for (std::size_t guest = 0; guest < 2 * UnusedRegions::kFewest; ++guest)
+      boot("gone" + std::to_string(guest));
+    folder_.refresh();
+  }
+
+  // The regions that responders visit at each tick.
+  std::vector<std::string> visited() {
+    folder_.refresh();
+    const auto port_table = folder_.port_table().shared();
+    EXPECT_EQ(port_table->members.size(), 2 * UnusedRegions::kFewest + 1) << "all get the alarms";
+    std::vector<std::string> names;
+    for (const Member& member : port_table->in_use().members) names.push_back(member.name);
+    return names;
+  }
+
+  // Any command on this machine may have a region for a moment, as it searches for lost ones.
+  bool comes_to_visit(const std::vector<std::string>& names) {
+    for (int pass = 0; pass < 2000; ++pass) {
+      folder_.find_unused(HostTime{std::chrono::hours{1}});
+      if (visited() == names) return true;
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+    }
+    return false;
+  }
+};
+
+TEST_F(Departures, CostTheRespondersNoVisitButAPausedGuestKeepsIts) {
+  const auto paused =
+      regions::map_unchecked<transport::GuestRegion>(region("press"), platform::Access::kRead);
+  EXPECT_TRUE(comes_to_visit({"press"}));
+  EXPECT_TRUE(folder_.take_change_of_use());
+}
+
+TEST_F(Departures, EndWhenARegionIsOpenedByAnyName) {
+  fs::create_hard_link(region("press"), scratch_.path() / "alias");
+  for (int launch = 0; launch < 2; ++launch) {
+    EXPECT_TRUE(comes_to_visit({}));
+    static_cast<void>(folder_.take_change_of_use());
+    const std::ifstream opened(scratch_.path() / "alias");
+    EXPECT_THAT(visited(), testing::Contains("press"));
+    EXPECT_TRUE(folder_.take_change_of_use());
+  }
 }
 
 class Restart : public testing::Test {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/platform/scheduling.h"
+#include "support/known_bug.h"
 
 namespace cotime::host {
 namespace {
@@ -90,6 +91,26 @@ TEST_F(RaisedResponder, LeavesNormalTasksMostOfAControllersGapOfAnyLength) {
     }
     EXPECT_LT(taken, gap / 3) << gap.count();
   }
+}
+
+// Linux stops a controller whose core leaves normal tasks under 5%. Guests want a turn in every gap.
+TEST_F(RaisedResponder, LeavesNormalTasksATwentiethOfAnyCoreThatHadSoMuchWithoutIt) {
+  const auto left_of = [this](Nanos gap) {
+    constexpr int kPeriods = 100;
+    Nanos left = kPeriods * gap;
+    HostTime start = now;
+    for (int period = 0; period < kPeriods; ++period) {
+      const HostTime end = (start += 1ms) + gap;
+      bool kept_waiting = now < start;
+      for (now = std::max(now, start); now < end; now = boost.end_turn(now)) {
+        boost.begin_turn(now, std::exchange(kept_waiting, false));
+        for (; now < end && boost.goes_on(now); now += 1us) left -= 1us;
+      }
+    }
+    return real(left) / real(kPeriods * 1ms);
+  };
+  EXPECT_GT(left_of(150us), 0.05) << "at the advised 85%";
+  known_bug("turns-tip-the-kernels-throttle", left_of(60us) > 0.05);
 }
 
 TEST_F(RaisedResponder, TakesUnderAFifthFromNormalTasksThoughCallsCutItsRestShort) {

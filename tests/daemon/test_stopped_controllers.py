@@ -3,7 +3,6 @@
 import select
 
 import pytest
-from known_bug import known_bug, the_bug
 from loaded_cores import CORES, boot_on, start_loops
 from loaded_cores import may_be_real_time  # noqa: F401
 from prerequisites import could_not_judge
@@ -39,14 +38,10 @@ def test_the_daemons_turns_stop_no_controller_that_takes_85_percent(plant, perio
         assert not stops
 
 
-@known_bug("turns-tip-the-kernels-throttle")
-def test_the_daemons_turns_stop_no_controller_that_takes_94_percent(plant):
+def test_a_controller_that_takes_94_percent_is_stopped_for_no_longer_than_the_manual_says(plant):
+    """Whether it is stopped at all depends on the machine, so responder_boost_test.cpp shows that bug."""
     boot_on(plant, CORES[:2])
-    for _ in range(4):  # On a quiet machine, ten seconds or more can pass between two stops.
-        if stops := stops_of_two_controllers(plant, 1_000_000, 0.94, 25):
-            break
+    stops = stops_of_two_controllers(plant, 1_000_000, 0.94, 10)
     assert all(program.poll() is None for program in (plant.daemon, *plant.agents.values()))
     # The manual's limit is one stop of 50 ms, which the kernel ends at a tick of up to 10 ms.
     assert all(int(stop.split()[2]) <= 60 for stop in stops)
-    with the_bug():
-        assert not stops

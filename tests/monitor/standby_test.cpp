@@ -38,6 +38,18 @@ TEST(StandbyState, GoesByTheListsOfGuestsAndNotByTheirLengths) {
   EXPECT_EQ(standby_by(facts).state, StandbyState::kReady);
 }
 
+TEST(StandbyState, GoesByNoListThatAProgramOfAnEarlierReleaseHasLeftStanding) {
+  for (const auto renewed : {&records::Duty::daemon_kept, &records::Duty::standby_ready}) {
+    records::Duty duty{.daemon_list = 1, .standby_list = 2};
+    const auto same_guests = [&] { return duty.report([] { return Nanos{3s}; }).same_guests; };
+    duty.note_kept(1s);
+    duty.note_ready(1s);
+    EXPECT_EQ(same_guests(), false);
+    duty.*renewed = 2s;
+    EXPECT_EQ(same_guests(), std::nullopt);
+  }
+}
+
 // `change` is made during the wait, again and again.
 bool is_served(transport::GuestRegion& region, const Waiting& change) {
   return are_served({{"press", &region}}, change)[0];

@@ -91,8 +91,8 @@ void RegionFolder::watch() {
   if (watch_.get() < 0) watch_ = new_watch();
   constexpr std::uint32_t kEvents =
       IN_CREATE | IN_DELETE | IN_MODIFY | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
-  if (watch_.get() < 0 || ::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0)
-    throw_errno("cannot watch " + folder_.string() + " (see the limits in fs.inotify)");
+  if (watch_.get() >= 0) folder_watch_ = ::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents);
+  if (folder_watch_ < 0) throw_errno("cannot watch " + folder_.string() + " (see the limits in fs.inotify)");
 }
 
 void RegionFolder::open_ring() {
@@ -128,7 +128,11 @@ RegionFolder::Changes RegionFolder::drain_changes() const {
       const auto* const event = reinterpret_cast<const inotify_event*>(at);
       const std::string_view entry = event->len == 0 ? "" : at + sizeof *event;
       at += sizeof *event + event->len;
-      // One with no name is about the folder itself, or says that events were lost.
+      if (entry.empty() && event->wd != folder_watch_ && (event->mask & IN_Q_OVERFLOW) == 0) {
+        changes.opened.insert(event->wd);
+        continue;
+      }
+      // Any other with no name is about the folder itself, or says that events were lost.
       changes.everything |= entry.empty();
       if (entry.starts_with(regions::kInquiryPrefix) && (event->mask & IN_CREATE) != 0)
         changes.inquiries.emplace(entry.substr(regions::kInquiryPrefix.size()));
@@ -149,6 +153,8 @@ RegionFolder::Changes RegionFolder::drain_changes() const {
 bool RegionFolder::refresh() {
   Changes changes = drain_changes();
   const std::set<std::string> inquiries = std::exchange(changes.inquiries, {});
+  use_changed_ |=
+      UnusedRegions::wake(port_table_, holders_, watch_.get(), changes.opened, changes.everything);
   const bool changed = follow(std::move(changes));
   holders_.follow(*allow_list_);
   for (const std::string& name : inquiries) {

@@ -8,10 +8,12 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "common/platform/descriptor.h"
 #include "common/platform/fault_points.h"
 #include "daemon/admission/region_holders.h"
+#include "daemon/admission/unused_regions.h"
 #include "daemon/serve/port_table.h"
 #include "monitor/trouble.h"
 #include "protocol/regions/allow_list.h"
@@ -31,6 +33,13 @@ class RegionFolder {
 
   // Brings the port table up to date with the folder, and says whether it changed.
   bool refresh();
+
+  // Looks for regions that nobody has. A refresh finds those that have been opened again.
+  void find_unused(HostTime now) {
+    use_changed_ |= watched_ && unused_.find(port_table_, holders_, watch_.get(), now);
+  }
+  // Whether either has changed the port table since the last call.
+  [[nodiscard]] bool take_change_of_use() { return std::exchange(use_changed_, false); }
 
   // Writes down which reference is served, so that a marker can be dated without the daemon, even in a region
   // that has been cut short.
@@ -60,6 +69,7 @@ class RegionFolder {
     bool everything = false;  // Any entry may have changed.
     std::set<std::string> guests;
     std::set<std::string> inquiries;
+    std::set<int> opened;  // The watches of unused regions.
   };
 
   void own();
@@ -81,6 +91,7 @@ class RegionFolder {
   platform::FaultPoints& faults_;
   platform::Descriptor watch_;
   std::size_t places_;
+  int folder_watch_ = -1;
   bool watched_ = false;  // Otherwise the folder is listed at each refresh.
   monitor::Trouble watch_refusal_;
   platform::Descriptor lock_;
@@ -88,6 +99,8 @@ class RegionFolder {
   std::unique_ptr<regions::AllowList> allow_list_;
   PortTable port_table_;
   RegionHolders holders_{folder_};
+  UnusedRegions unused_;
+  bool use_changed_ = false;
   std::uint64_t admissions_ = 0;
   std::map<std::string, monitor::Trouble> refusals_;  // By guest; each is logged once, and tried again.
   monitor::Trouble ring_refusal_;

@@ -56,13 +56,11 @@ void Duty::ask_guests(HostTime now, const Ports& ports) {
 }
 
 void Duty::note_check(bool is_fit) {
-  if (group_.is_standby() && is_fit)
-    group_.duty.standby_ready.store(read_clock(CLOCK_MONOTONIC_RAW), std::memory_order_relaxed);
+  if (group_.is_standby() && is_fit) group_.duty.note_ready(read_clock(CLOCK_MONOTONIC_RAW));
 }
 
 void Duty::note_kept() {
-  if (!group_.is_standby())
-    group_.duty.daemon_kept.store(read_clock(CLOCK_MONOTONIC_RAW), std::memory_order_relaxed);
+  if (!group_.is_standby()) group_.duty.note_kept(read_clock(CLOCK_MONOTONIC_RAW));
 }
 
 void Duty::note_published() {

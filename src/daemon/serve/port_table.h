@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <iterator>
 #include <memory>
 #include <span>
 #include <string>
@@ -23,7 +24,9 @@ struct Member {
   // Differs for each admission, so that a newcomer on a used port inherits nothing.
   std::uint64_t serial = 0;
   std::shared_ptr<const platform::Mapping> mapping;
+  int opening_watch = -1;  // Set while nobody has the region: see UnusedRegions.
 
+  [[nodiscard]] bool is_unused() const { return opening_watch >= 0; }
   [[nodiscard]] transport::GuestRegion& region() const { return mapping->as<transport::GuestRegion>(); }
   // The same in any process that serves this file on this port.
   [[nodiscard]] std::uint64_t digest() const {
@@ -35,6 +38,20 @@ struct PortTable {
   std::shared_ptr<const platform::Mapping> ring;
   std::vector<Member> members;  // In the order of their admission.
   std::uint64_t withdrawn = 0;  // The digests of the daemon's guests that a standby has seen leave.
+  // The same without the unused regions, if there are any. Those get only the alarms.
+  std::shared_ptr<const PortTable> used_part;
+
+  [[nodiscard]] const PortTable& in_use() const { return used_part ? *used_part : *this; }
+
+  // A copy for the responders.
+  [[nodiscard]] std::shared_ptr<const PortTable> shared() const {
+    const auto copy = std::make_shared<PortTable>(*this);
+    if (std::ranges::none_of(members, &Member::is_unused)) return copy;
+    const auto used = std::make_shared<PortTable>(PortTable{ring});
+    std::ranges::remove_copy_if(members, std::back_inserter(used->members), &Member::is_unused);
+    copy->used_part = used;
+    return copy;
+  }
 
   // Stands for the list of guests, in any order.
   [[nodiscard]] std::uint64_t digest() const {

@@ -14,20 +14,21 @@ void Publisher::raise_alarms(ReferenceStanding::Word standing, const PortTable& 
   if (!standing.owes_alarm(is_standby)) return;
   const bool blind = standing.alarm_for() == records::ReferenceState::kUnreadable;
   const auto raise = blind ? &records::HostStatus::warn_of_blindness : &records::HostStatus::raise_alarm;
-  for (const Port* port : ports_.members()) {
+  for (const Member& member : port_table.members) {
     if (!group_.standing.load().owes_alarm(is_standby)) return;
-    (port->region->host_status.*raise)();
+    (member.region().host_status.*raise)();
   }
   // Nothing is served in a trouble, so a guest that the daemon admits after this look has no bound to lose.
-  group_.standing.alarm_raised(standing, is_standby && port_table.digest() != group_.duty.daemon_list);
+  group_.standing.alarm_raised(standing, is_standby && (!group_.duty.has_daemons_words() ||
+                                                        port_table.digest() != group_.duty.daemon_list));
 }
 
 // Readers follow the host's time in stairs, so it must not go back, though this thread may stall anywhere in
 // here while another publishes a later time or raises an alarm. Either makes the swap fail.
 bool Publisher::publish(HostTime now, ReferenceStanding::Word vouched) {
   std::int64_t last_found = 0;
-  for (const Port* port : ports_.members()) {
-    if (port->number % kPortsBetweenChecks == 0) boost_.goes_on(group_.reference.now());
+  for (int visited = 0; const Port* port : ports_.members()) {
+    if (++visited % kPortsBetweenChecks == 0) boost_.goes_on(group_.reference.now());
     records::HostStatus& status = port->region->host_status;
     const records::Signal signal = status.signal();
     const std::int64_t before = status.host_time_ns.load();

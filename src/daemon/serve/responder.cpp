@@ -20,6 +20,10 @@ constexpr Nanos kStandBy{250'000};
 
 constexpr int kLatencySmoothing = 16;
 
+// A controller waits while a call is answered. With more guests than this, a visit to each would outlast the
+// turn. So it is left to the next, which begins as soon as the core falls free.
+constexpr std::size_t kMostVisitedInACall = 256;
+
 // An idle core wakes sooner.
 constexpr Nanos kKeptWaiting{200'000};
 
@@ -80,11 +84,12 @@ void Responder::run(const std::stop_token& stop) {
     boost_.pay_for_gaps(now, waits.time, waits.count);
     const bool called = boost_.begin_turn(now, late >= kKeptWaiting);
     group_.main_boost.tend(now);
-    heed(now, wait);
+    const bool only_answers = called && server_.ports().members().size() > kMostVisitedInACall;
+    if (!only_answers) heed(now, wait);
     if (called) {
       // It then waits for its core and does not sleep, so that it sees when that falls free.
       slot.wakes.store(wakes = std::min(wakes, now), std::memory_order_relaxed);
-      answer_call(now);
+      answer_call(now, only_answers);
       static_cast<void>(boost_.end_turn(group_.reference.now()));
       continue;
     }
@@ -168,9 +173,9 @@ bool Responder::work(HostTime& now) {
   return now != before;
 }
 
-void Responder::answer_call(HostTime now) {
-  if (!keep_house()) return;
-  expect(now, true);
+void Responder::answer_call(HostTime now, bool only_answers) {
+  if (!keep_house(!only_answers)) return;
+  if (!only_answers) expect(now, true);
   // A standby's responder may have given up its priority since the call, and then nothing would end the turn.
   while (boost_.raised() && boost_.goes_on(now) && work(now)) {
   }
@@ -208,12 +213,12 @@ HostTime Responder::attend(const std::stop_token& stop) {
 }
 
 // False if nothing may be served.
-bool Responder::keep_house() {
+bool Responder::keep_house(bool publishes) {
   // The time that is published has been read before the check that vouches for it.
   const HostTime now = house_kept_ = group_.reference.now();
   if (const PortTable& port_table = port_tables_.acquire(); &port_table != port_table_) {
     port_table_ = &port_table;
-    server_.adopt(port_table);
+    server_.adopt(port_table.in_use());
   }
   heartbeats_.store(heartbeats() + 1, std::memory_order_relaxed);
   const bool was_serving = duty_.serves() && !due(now, last_fine_, 2 * kResponders * kTick);
@@ -231,11 +236,12 @@ bool Responder::keep_house() {
   } else if (!standing.fine()) {
     group_.system_clock.break_off(*port_table_);
     duty_.note_kept();
-  } else if (fine && group_.published.exchange(tick) != tick && publisher_.publish(now, standing)) {
+  } else if (fine && publishes && group_.published.exchange(tick) != tick &&
+             publisher_.publish(now, standing)) {
     group_.sweep_owed = true;
     // The standby's polls follow the ticks, so the samples must too, however often the time is published.
     if (const HostTime whole = rounds::next_multiple(now, kTick); group_.sampled.exchange(whole) != whole) {
-      group_.system_clock.keep(now, *port_table_);
+      group_.system_clock.keep(now, port_table_->in_use());
       duty_.note_published();
     }
   }

@@ -35,11 +35,11 @@ class Responder {
   [[nodiscard]] ResponderGroup::Slot* next_raised() const;
   [[nodiscard]] bool core_is_taken();
   [[nodiscard]] bool work(HostTime& now);
-  void answer_call(HostTime now);
+  void answer_call(HostTime now, bool only_answers);
   [[nodiscard]] HostTime attend(const std::stop_token& stop);
   void heed(HostTime now, const Wait& wait);
   [[nodiscard]] bool do_guests_suffer(HostTime now, const Wait& wait);
-  [[nodiscard]] bool keep_house();
+  [[nodiscard]] bool keep_house(bool publishes = true);
   [[nodiscard]] bool listen(Nanos at_least);
   [[nodiscard]] bool has_finished(HostTime now);
   [[nodiscard]] bool one_listens(std::size_t among_first, HostTime now) const;

@@ -62,7 +62,7 @@ Responders::~Responders() {
 
 void Responders::adopt(const PortTable& port_table) {
   group_.note_list(port_table);
-  const auto next = std::make_shared<const PortTable>(port_table);
+  const auto next = port_table.shared();
   for (const auto& responder : responders_) responder->port_tables().publish(next);
 }
 

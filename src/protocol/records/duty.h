@@ -34,13 +34,24 @@ struct Duty {
   std::atomic<Nanos> standby_ready;
   std::atomic<std::uint64_t> standby_guests;
   std::atomic<std::uint64_t> standby_ticks;
-  // Each one's digest of its list of guests, which it writes before it serves them. A program of 0.8.0 leaves
-  // 0.
+  // Each one's digest of its list of guests, which it writes before it serves them.
   std::atomic<std::uint64_t> daemon_list;
   std::atomic<std::uint64_t> standby_list;
   std::atomic<std::uint64_t> standby_shortfalls;  // Its shortfall_bits().
   // When another task last kept a responder of either process waiting for half a tick, by the reference.
   std::atomic<HostTime> crowded;
+  // A program of 0.8.0 renews its time, and leaves the words above as they were. So those count only while
+  // these copies of the two times keep up.
+  std::atomic<Nanos> daemon_kept_too;
+  std::atomic<Nanos> standby_ready_too;
+
+  void note_kept(Nanos now) { daemon_kept = daemon_kept_too = now; }
+  void note_ready(Nanos now) { standby_ready = standby_ready_too = now; }
+  // Two responders may store their times in either order.
+  [[nodiscard]] static bool keeps_up(const std::atomic<Nanos>& copy, Nanos time) {
+    return copy.load() + std::chrono::milliseconds{1} >= time;
+  }
+  [[nodiscard]] bool has_daemons_words() const { return keeps_up(daemon_kept_too, daemon_kept); }
 
   // `read_clock` is called last, since either process may renew its time meanwhile.
   template <class ReadClock>
@@ -49,11 +60,17 @@ struct Duty {
     const Nanos ready = standby_ready;
     const Nanos now = read_clock();
     const auto since = [now](Nanos time) { return time > Nanos{} && time <= now ? now - time : kUnbounded; };
-    const std::uint64_t daemons = daemon_list;
-    const std::uint64_t standbys = standby_list;
+    const bool has_standbys_words = keeps_up(standby_ready_too, ready);
+    const std::uint64_t daemons = has_daemons_words() ? daemon_list.load() : 0;
+    const std::uint64_t standbys = has_standbys_words ? standby_list.load() : 0;
     const auto same = daemons != 0 && standbys != 0 ? std::optional{daemons == standbys} : std::nullopt;
-    return {since(kept),      since(ready), standby_guests,    standby_ticks,
-            standing.state(), same,         standby_shortfalls};
+    return {since(kept),
+            since(ready),
+            standby_guests,
+            standby_ticks,
+            standing.state(),
+            same,
+            has_standbys_words ? standby_shortfalls.load() : 0};
   }
 };
 static_assert(offsetof(Duty, terms) == 8);

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <thread>
 
 #include "common/base/default_paths.h"
 #include "common/base/errors.h"
@@ -58,13 +59,25 @@ bool is_writable_by(const Descriptor& file, uid_t user) {
          });
 }
 
+// The daemon takes a lease for a moment, to learn whether anybody has a region.
+Descriptor open_past_a_lease(const fs::path& held, int flags) {
+  constexpr int kTries = 20;
+  for (int tries = 1; tries < kTries; ++tries) {
+    Descriptor file{::open(held.c_str(), flags | O_CLOEXEC)};
+    if (file.get() >= 0) return file;
+    if (errno != EWOULDBLOCK) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  }
+  return Descriptor::open(held, flags);
+}
+
 Descriptor open_plain(const fs::path& held, const fs::path& path, platform::Access access) {
   const auto place = Descriptor::open(held, O_PATH | O_NOFOLLOW);
   const struct stat facts = facts_of(place);
   if (!S_ISREG(facts.st_mode)) throw BadInput(path.string() + " is not a plain file");
   const bool writes = access == platform::Access::kWrite;
   // Only a plain file gets this far, unless the name has just gone to another.
-  auto file = Descriptor::open(held, (writes ? O_RDWR : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY);
+  auto file = open_past_a_lease(held, (writes ? O_RDWR : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY);
   if (!platform::is_same_file(facts, facts_of(file)))
     throw std::system_error(ENOENT, std::generic_category(), "cannot open " + path.string());
   if (writes && facts.st_nlink > 1 && !is_writable_by(file, owner_of_folder(held)) &&
