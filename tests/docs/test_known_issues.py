@@ -1,4 +1,4 @@
-"""The README and docs/known-issues.md list just the bugs that have a test which is expected to fail, each once."""
+"""The README and docs/known-issues.md list just the bugs whose tests are expected to fail, each once."""
 
 import re
 
