@@ -9,6 +9,6 @@
 **Fix.** Each loop notes its last tick, and its last trusted tick on the schedule. Every 10 ms the command checks that an overdue loop's thread or timer is still there, and the report adds the ticks up to then. It also says which loops have left the schedule, and `--report` exits with 1 for that.
 A destructor for each thread was weighed, but sees neither a timer that is closed nor a process that is killed.
 
-**Cost.** A loop that finishes while its thread lives on counts as one that hangs. In a PID namespace of its own, the command may not find an overdue loop's thread, and then takes it for ended.
+**Cost.** A loop that finishes while its thread lives on counts as one that hangs. In a PID namespace of its own, the command cannot look for it, and hears only of a thread's own end, from a destructor. The first form took such a loop for ended, and a tester showed that a hung servo then passed. It also counted a loop as hung after its process had executed another program.
 
 **Test.** `test_the_report_counts_the_ticks_of_a_loop_that_makes_no_more_calls_unless_it_has_ended`, in tests/library/run/test_command.py.

@@ -81,6 +81,11 @@ Ledger* LedgerAddress::map() const {
   return ledger;
 }
 
+std::uint64_t own_pid_namespace() {
+  struct stat facts{};
+  return ::stat("/proc/self/ns/pid", &facts) == 0 ? facts.st_ino : 0;
+}
+
 std::optional<TimeNamespace> TimeNamespace::own() {
   std::array<std::int64_t, 2> ahead{};
   std::size_t lines = 0;

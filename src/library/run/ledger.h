@@ -30,10 +30,11 @@ struct Schedule {
 };
 
 struct Tally {
-  std::atomic<std::int64_t> period;  // Its release store publishes the next four.
+  std::atomic<std::int64_t> period;  // Its release store publishes the next five.
   int process;
   int thread;
-  int timer;  // Its descriptor, or -1 for a loop that sleeps.
+  bool has_foreign_ids;    // Those two are of another PID namespace than the command's.
+  std::atomic<int> timer;  // The descriptor that it last read, or -1 for a loop that sleeps.
   std::array<char, 16> name;
   std::atomic<std::uint64_t> on_time;
   std::atomic<std::uint64_t> late;  // Or never waited for.
@@ -44,6 +45,7 @@ struct Tally {
   std::atomic<std::int64_t> counted_until;  // The last tick in those counts. 0 while the loop is stopped.
   std::atomic<std::int64_t> kept_until;     // The last that was trusted and on the schedule.
   std::atomic<bool> is_left_alone;
+  std::atomic<bool> thread_has_ended;  // Only with foreign ids, by which the command cannot look for it.
 
   // The command writes these, since a loop that hangs or overruns makes no call.
   std::atomic<std::int64_t> seen_running;
@@ -88,6 +90,9 @@ struct TimeNamespace {
   [[nodiscard]] static std::optional<TimeNamespace> own();
 };
 
+// The caller's, or 0 if /proc does not say.
+[[nodiscard]] std::uint64_t own_pid_namespace();
+
 // Every release begins it with the same three members.
 struct Ledger {
   std::uint64_t token;  // Random, since a descriptor's number may have come to mean another file.
@@ -95,6 +100,7 @@ struct Ledger {
   std::array<char, PATH_MAX> clock_page;
 
   TimeNamespace commands_namespace;
+  std::uint64_t commands_pid_namespace;
 
   // See clock_offset.h.
   alignas(64) std::atomic<std::int64_t> offset;

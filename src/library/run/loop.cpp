@@ -69,11 +69,14 @@ void Loop::enrol(int timer) {
     if (Tally& own = tally(); number_ <= ledger()->tallies.size()) {
       own.process = ::getpid();
       own.thread = ::gettid();
+      own.has_foreign_ids = has_foreign_ids();
       own.timer = timer;
+      if (own.has_foreign_ids && timer < 0) note_end_of_thread_in(own);
       ::prctl(PR_GET_NAME, own.name.data());
       own.period.store(period_, std::memory_order_release);
     }
   }
+  if (timer >= 0) tally().timer.store(timer, std::memory_order_relaxed);
   enrol_for_notice(number_);
 }
 

@@ -1,6 +1,8 @@
 #include "library/run/session.h"
 
+#include <pthread.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
@@ -25,6 +27,8 @@ constinit struct {
   std::atomic<Ledger*> ledger;
   std::atomic<std::int64_t> monotonic_ahead;
   std::atomic<std::int64_t> boottime_ahead;
+  std::atomic<bool> has_foreign_ids;
+  pthread_key_t thread_end;  // A thread's value is its loop's Tally.
   std::atomic<bool> started;
   std::atomic<unsigned> forks;
   std::atomic<unsigned> forks_either_way;
@@ -34,6 +38,8 @@ constinit struct {
 } session;
 
 void note_namespace(const Ledger& found) {
+  if (const std::uint64_t own = own_pid_namespace())
+    session.has_foreign_ids = own != found.commands_pid_namespace;
   const TimeNamespace commands = found.commands_namespace;
   const std::optional<TimeNamespace> own = TimeNamespace::own();
   if (!own) return;
@@ -67,6 +73,16 @@ void say(const char* state, const char* cause) {
   ::dprintf(STDERR_FILENO, "cotime run: %s %s: %s\n", program_invocation_short_name, state, cause);
 }
 
+// The process may have had loops before it executed this program.
+void end_former_loops() {
+  const pid_t self = ::getpid();
+  for (Tally& tally : ledger()->tallies) {
+    if (tally.period == 0 || tally.process != self || tally.has_foreign_ids != has_foreign_ids()) continue;
+    tally.counted_until = 0;
+    tally.is_left_alone = false;
+  }
+}
+
 // Now, and not at the first tick: by then the program may be real-time, or have given up its rights.
 [[gnu::constructor]] void start() {
   const KeptErrno kept;
@@ -77,6 +93,10 @@ void say(const char* state, const char* cause) {
     say("runs off the schedule", "the `cotime run` that started it has ended, or is out of its reach");
     return;
   }
+  end_former_loops();
+  ::pthread_key_create(&session.thread_end, [](void* tally) {
+    if (auto& own = *static_cast<Tally*>(tally); own.thread == ::gettid()) own.thread_has_ended = true;
+  });
   prepare_notice(std::getenv(kLedgerVariable));
   ::pthread_atfork([] { ++session.forks_either_way; }, nullptr,
                    [] {
@@ -98,6 +118,13 @@ Ledger* ledger() {
 }
 
 TimeNamespace ahead_of_command() { return {session.monotonic_ahead, session.boottime_ahead}; }
+
+bool has_foreign_ids() { return session.has_foreign_ids; }
+
+// The key is among the process's first, for which the C library allocates nothing.
+void note_end_of_thread_in(Tally& tally) {
+  if (has_started()) ::pthread_setspecific(session.thread_end, &tally);
+}
 
 bool has_started() { return session.started; }
 

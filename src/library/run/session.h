@@ -16,6 +16,12 @@ namespace cotime::run {
 
 [[nodiscard]] inline ClockOffset clock_offset() { return {*ledger(), ahead_of_command().monotonic}; }
 
+// Whether this process is in another PID namespace than the command.
+[[nodiscard]] bool has_foreign_ids();
+
+// Sets Tally::thread_has_ended when the calling thread ends.
+void note_end_of_thread_in(Tally& tally);
+
 // Whether the library's constructor has run, which opens the clock if it can.
 [[nodiscard]] bool has_started();
 

@@ -73,6 +73,7 @@ int run_on_schedule(const run::Schedule& schedule, const RunArguments& arguments
   ledger.schedule = schedule;
   ledger.takes_relative_sleeps = arguments.relative_sleeps;
   ledger.commands_namespace = run::TimeNamespace::own().value_or(run::TimeNamespace{});
+  ledger.commands_pid_namespace = run::own_pid_namespace();
   std::filesystem::absolute(arguments.clock)
       .string()
       .copy(ledger.clock_page.data(), ledger.clock_page.size() - 1);

@@ -31,15 +31,19 @@ std::int64_t kernels_monotonic() {
   return (std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec}).count();
 }
 
-// Whether the loop's thread, or its timer, is still there. One that we may not look at counts as there.
+// Whether the loop's thread, or its timer, is still there. One that we cannot look at counts as there.
 bool is_there(const run::Tally& tally) {
-  const bool sleeps = tally.timer < 0;
-  std::error_code failure;
-  const auto link =
-      std::filesystem::read_symlink(sleeps ? fmt::format("/proc/{}/task/{}/exe", tally.process, tally.thread)
-                                           : fmt::format("/proc/{}/fd/{}", tally.process, tally.timer),
-                                    failure);
-  return failure ? failure == std::errc::permission_denied : sleeps || link == "anon_inode:[timerfd]";
+  if (tally.has_foreign_ids) return !tally.thread_has_ended;
+  const int timer = tally.timer;
+  const auto is_in = [&](int thread) {
+    const std::string entry = timer < 0 ? "exe" : fmt::format("fd/{}", timer);
+    std::error_code failure;
+    const auto link = std::filesystem::read_symlink(
+        fmt::format("/proc/{}/task/{}/{}", tally.process, thread, entry), failure);
+    return failure ? failure == std::errc::permission_denied : timer < 0 || link == "anon_inode:[timerfd]";
+  };
+  // A timer may outlast the thread that first read it, or the main one.
+  return is_in(tally.thread) || (timer >= 0 && is_in(tally.process));
 }
 
 // `now` is on the program's clock. Only a loop that is overdue costs a system call.

@@ -282,6 +282,8 @@ using scripted::world;
 Ledger* ledger() { return &world->ledger; }
 TimeNamespace ahead_of_command() { return {}; }
 unsigned current_cpu() { return world->running->cpu; }
+bool has_foreign_ids() { return false; }
+void note_end_of_thread_in(Tally& /*tally*/) {}
 unsigned forks() { return 0; }
 unsigned forks_either_way() { return 0; }
 void enrol_for_notice(std::uint64_t /*loop*/) {}

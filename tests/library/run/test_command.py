@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from controller import MS, PERIODIC, Controller, under_run
+from controller import MS, PERIODIC, STEP, Controller, under_run
 from prerequisites import require, require_root
 from rig import PREFIX, cotime, run, wait_for
 
@@ -234,9 +234,13 @@ os._exit(0)
 """
 
 
+OWN_PIDS = ["unshare", "--user", "--map-root-user", "--pid", "--kill-child"]
+
+
+@pytest.mark.parametrize("box", [[], OWN_PIDS])
 @pytest.mark.parametrize("fate", ["hangs", "ends"])
-def test_the_report_counts_the_ticks_of_a_loop_that_makes_no_more_calls_unless_it_has_ended(press, fate):
-    process = press.start(*wrapped(press, sys.executable, "-c", TWO_LOOPS, fate), stdin=subprocess.PIPE,
+def test_the_report_counts_the_ticks_of_a_loop_that_makes_no_more_calls_unless_it_has_ended(press, fate, box):
+    process = press.start(*wrapped(press, *box, sys.executable, "-c", TWO_LOOPS, fate), stdin=subprocess.PIPE,
                           stderr=subprocess.PIPE, text=True)
 
     def loops(code):
@@ -250,6 +254,18 @@ def test_the_report_counts_the_ticks_of_a_loop_that_makes_no_more_calls_unless_i
         wait_for(lambda: any(loop["ended"] for loop in loops(0)), 20, "a loop that has ended")
     log = process.communicate()[1]
     assert process.returncode == 0 and (fate == "ends" or "LEFT the schedule" in log)
+
+
+def test_a_loop_ends_when_its_process_executes_another_program(press):
+    loop_then_execute = [sys.executable, "-c", STEP + "import os, sys; os.execv(sys.argv[1], sys.argv[1:])"]
+    controller = Controller(press, ["--period", "1s"], [f"sleep:{MS}"], wrapper=loop_then_execute)
+
+    def ended():
+        report = json.loads(report_with_exit_code(0, controller.process.pid, "--json"))
+        return [loop["ended"] for loop in report["loops"]]
+
+    wait_for(lambda: ended() == [True, False], 20, "end of the first loop")
+    controller.finish()
 
 
 def test_a_report_can_be_had_while_the_program_runs(press):
