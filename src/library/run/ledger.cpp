@@ -33,7 +33,7 @@ std::uint64_t Tally::overdue() const {
 
 bool Tally::has_left() const {
   constexpr std::int64_t kLongestStall = 100'000'000;  // A loop that is held up for less is only late.
-  return is_left_alone || Int128{seen_running} - kept_until > kLongestStall + 2 * Int128{period};
+  return is_left_alone.get() || Int128{seen_running} - kept_until > kLongestStall + 2 * Int128{period};
 }
 
 LedgerAddress LedgerAddress::of(const char* words) {

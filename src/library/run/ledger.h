@@ -29,11 +29,21 @@ struct Schedule {
   }
 };
 
+// The program can write any byte here, and a bool may hold only two.
+class Flag {
+ public:
+  [[nodiscard]] bool get() const { return byte_ != 0; }
+  void set(bool value) { byte_ = value ? 1 : 0; }
+
+ private:
+  std::atomic<std::uint8_t> byte_;
+};
+
 struct Tally {
   std::atomic<std::int64_t> period;  // Its release store publishes the next five.
   int process;
   int thread;
-  bool has_foreign_ids;    // Those two are of another PID namespace than the command's.
+  Flag has_foreign_ids;    // Those two are of another PID namespace than the command's.
   std::atomic<int> timer;  // The descriptor that it last read, or -1 for a loop that sleeps.
   std::array<char, 16> name;
   std::atomic<std::uint64_t> on_time;
@@ -44,12 +54,12 @@ struct Tally {
   // Times on the program's clock, as the command would see it.
   std::atomic<std::int64_t> counted_until;  // The last tick in those counts. 0 while the loop is stopped.
   std::atomic<std::int64_t> kept_until;     // The last that was trusted and on the schedule.
-  std::atomic<bool> is_left_alone;
-  std::atomic<bool> thread_has_ended;  // Only with foreign ids, by which the command cannot look for it.
+  Flag is_left_alone;
+  Flag thread_has_ended;  // Only with foreign ids, by which the command cannot look for it.
 
   // The command writes these, since a loop that hangs or overruns makes no call.
   std::atomic<std::int64_t> seen_running;
-  std::atomic<bool> has_ended;
+  Flag has_ended;
 
   // The ticks that have come and gone since the last one in the counts. They are late too.
   [[nodiscard]] std::uint64_t overdue() const;

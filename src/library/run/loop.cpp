@@ -47,7 +47,7 @@ void Loop::stop(std::int64_t lost) {
 }
 
 void Loop::leave_alone() {
-  if (has_tally()) tally().is_left_alone = true;
+  if (has_tally()) tally().is_left_alone.set(true);
   stop(0);
 }
 
@@ -69,9 +69,9 @@ void Loop::enrol(int timer) {
     if (Tally& own = tally(); number_ <= ledger()->tallies.size()) {
       own.process = ::getpid();
       own.thread = ::gettid();
-      own.has_foreign_ids = has_foreign_ids();
+      own.has_foreign_ids.set(has_foreign_ids());
       own.timer = timer;
-      if (own.has_foreign_ids && timer < 0) note_end_of_thread_in(own);
+      if (own.has_foreign_ids.get() && timer < 0) note_end_of_thread_in(own);
       ::prctl(PR_GET_NAME, own.name.data());
       own.period.store(period_, std::memory_order_release);
     }

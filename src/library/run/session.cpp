@@ -28,7 +28,7 @@ constinit struct {
   std::atomic<std::int64_t> monotonic_ahead;
   std::atomic<std::int64_t> boottime_ahead;
   std::atomic<bool> has_foreign_ids;
-  pthread_key_t thread_end;  // A thread's value is its loop's Tally.
+  pthread_key_t thread_end{};  // A thread's value is its loop's Tally.
   std::atomic<bool> started;
   std::atomic<unsigned> forks;
   std::atomic<unsigned> forks_either_way;
@@ -77,9 +77,10 @@ void say(const char* state, const char* cause) {
 void end_former_loops() {
   const pid_t self = ::getpid();
   for (Tally& tally : ledger()->tallies) {
-    if (tally.period == 0 || tally.process != self || tally.has_foreign_ids != has_foreign_ids()) continue;
+    if (tally.period == 0 || tally.process != self || tally.has_foreign_ids.get() != has_foreign_ids())
+      continue;
     tally.counted_until = 0;
-    tally.is_left_alone = false;
+    tally.is_left_alone.set(false);
   }
 }
 
@@ -95,7 +96,7 @@ void end_former_loops() {
   }
   end_former_loops();
   ::pthread_key_create(&session.thread_end, [](void* tally) {
-    if (auto& own = *static_cast<Tally*>(tally); own.thread == ::gettid()) own.thread_has_ended = true;
+    if (auto& own = *static_cast<Tally*>(tally); own.thread == ::gettid()) own.thread_has_ended.set(true);
   });
   prepare_notice(std::getenv(kLedgerVariable));
   ::pthread_atfork([] { ++session.forks_either_way; }, nullptr,

@@ -59,7 +59,7 @@ std::string run_warnings(const run::Ledger& ledger) {
 bool is_on_schedule(const run::Ledger& ledger) {
   bool has_any = false;
   for (const run::Tally& tally : ledger.tallies) {
-    if (tally.period == 0 || tally.has_ended) continue;
+    if (tally.period == 0 || tally.has_ended.get()) continue;
     if (tally.has_left()) return false;
     has_any = has_any || tally.kept_until != 0;
   }
@@ -92,7 +92,7 @@ std::string run_report(const run::Ledger& ledger, bool json) {
                      {"off_schedule", off},
                      {"overdue", overdue},
                      {"left_schedule", has_left},
-                     {"ended", tally.has_ended.load()}});
+                     {"ended", tally.has_ended.get()}});
     text += fmt::format(
         "cotime run: {} (thread {}), every {}: {} of {} ticks on time, {} late, {} untrusted{}{}\n", name,
         tally.thread, span_text(period), on_time, on_time + late + untrusted, late, untrusted,

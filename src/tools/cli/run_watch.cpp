@@ -33,7 +33,7 @@ std::int64_t kernels_monotonic() {
 
 // Whether the loop's thread, or its timer, is still there. One that we cannot look at counts as there.
 bool is_there(const run::Tally& tally) {
-  if (tally.has_foreign_ids) return !tally.thread_has_ended;
+  if (tally.has_foreign_ids.get()) return !tally.thread_has_ended.get();
   const int timer = tally.timer;
   const auto is_in = [&](int thread) {
     const std::string entry = timer < 0 ? "exe" : fmt::format("fd/{}", timer);
@@ -52,11 +52,11 @@ void look_at(run::Tally& tally, std::int64_t now) {
   if (period == 0) return;
   const std::int64_t counted = tally.counted_until;
   const bool has_just_fired = Int128{now} - std::max(counted, tally.kept_until.load()) < 2 * Int128{period};
-  const bool should_run = counted != 0 || tally.is_left_alone;
-  const bool was_found_ended = tally.has_ended && counted <= tally.seen_running && counted != 0;
+  const bool should_run = counted != 0 || tally.is_left_alone.get();
+  const bool was_found_ended = tally.has_ended.get() && counted <= tally.seen_running && counted != 0;
   const bool runs = has_just_fired || (should_run && !was_found_ended && is_there(tally));
   if (runs) tally.seen_running = now;
-  tally.has_ended = !runs;
+  tally.has_ended.set(!runs);
 }
 
 }  // namespace
