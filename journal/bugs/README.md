@@ -392,6 +392,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [The library cannot be loaded once static thread-local storage is used up](library-needs-static-tls.md) | fixed |
 | [A loop with the spare time that the manual asks for hardly sleeps, and `RLIMIT_RTTIME` can end it](loop-with-45us-spare-hardly-sleeps.md) | fixed |
 | [Many cycles spun each other late](many-cycles-spin-each-other-late.md) | fixed |
+| [After a move, an observer's TAI ticks were off by the difference of two hosts](moved-observer-ticks-by-the-old-host.md) | fixed |
+| [After a pause, an observer's cycle gave a tick twice](observer-gets-a-tick-twice.md) | fixed |
 | [After a marker, an observer's cycle forgot its last tick](observers-cycle-forgets-its-ticks.md) | fixed |
 | [A wait was ON_TIME by a reading from before a slow look for lost files](on-time-before-a-slow-look.md) | fixed |
 | [One late wake-up kept a loop from sleeping](one-late-wake-up-ends-sleeping.md) | fixed |
@@ -408,6 +410,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A recheck gave ON_TIME for a tick that it had called UNTRUSTED](recheck-revives-a-tick.md) | fixed |
 | [The manual's Rust sample did not build on Debian 12](rust-sample-does-not-build.md) | fixed |
 | [The sampler example stopped at a new epoch that was behind](sampler-stops-at-a-new-epoch.md) | fixed |
+| [A cycle on TAI forgot its last tick when its translation was interrupted](tai-cycle-forgets-its-ticks.md) | fixed |
 | [A seccomp filter that traps killed a wait](trapping-filter-kills-a-wait.md) | fixed |
 | [A cycle lost its trust before the time that it had been given](trust-ends-before-it-said.md) | fixed |
 | [A cycle on UTC gave a `woke` that was decades off, and could stop ticking](utc-cycle-wakes-decades-off.md) | fixed |
