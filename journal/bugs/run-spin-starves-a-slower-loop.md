@@ -11,6 +11,6 @@ That alone changed nothing. The slower loop was starved from its first period, s
 The first form also counted each period that a loop caught up after a stall. A tester showed that one pause of 1.5 s then stopped a servo's spin for 7 s. Only lateness that grows counts now.
 Never to spin beside a slower loop is simpler, but would make the fast loop late in every program that has room for both.
 
-**Cost.** Each try at spinning costs the slower loop about three periods. A slower loop that overruns for another reason also stops the spins.
+**Cost.** Each try at spinning costs the slower loop about three periods. A slower loop that overruns for another reason stops the spins for about three of its periods, at the same rising intervals. At first it stopped them for good, as a tester showed with a poller that blocked on a slow device.
 
 **Test.** `SleepingLoop.AFastLoopDoesNotSpinWhileASlowerOneOnItsCpuOverruns`. Scripted threads never wait for each other, so it tests the rule and not the starving.

@@ -223,8 +223,13 @@ void Loop::ban_spins(std::int64_t time) {
   constexpr std::int64_t kShortestBan = 1'000'000'000;
   constexpr std::int64_t kLongestBan = 512 * kShortestBan;
   Starved& starved = starved_here();
-  const std::int64_t since_ban = time - starved.until;
-  if (since_ban < 0 && starved.period >= period_) return;
+  if (time < starved.until && starved.period == period_ && spin_ban_ != 0) {
+    // It overruns with no spins too, so they may go on for as long as they were to stop.
+    starved.until = time;
+    no_ban_until_ = time + spin_ban_;
+  }
+  const std::int64_t since_ban = time - std::max(starved.until.load(), no_ban_until_);
+  if (time < no_ban_until_ || (since_ban < 0 && starved.period >= period_)) return;
   spin_ban_ = since_ban < kShortestBan ? std::clamp(8 * spin_ban_, kShortestBan, kLongestBan) : kShortestBan;
   starved.period = period_;
   starved.until = time + spin_ban_;

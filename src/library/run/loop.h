@@ -107,8 +107,9 @@ class Loop {
   bool has_made_room_ = false;
   bool let_go_ = false;
 
-  int overruns_ = 0;           // Weighed as `crowding_` is.
-  std::int64_t lag_ = 0;       // How long after its last tick it began to wait for it, or 0.
+  int overruns_ = 0;      // Weighed as `crowding_` is.
+  std::int64_t lag_ = 0;  // How long after its last tick it began to wait for it, or 0.
+  std::int64_t no_ban_until_ = 0;
   std::int64_t spin_ban_ = 0;  // How long it last kept faster loops from spinning.
 
   // When a loop of doubtful period has time to spare, it fires at its deadlines for a trial.

@@ -21,6 +21,7 @@ namespace {
 constexpr std::int64_t kLastStage = 2'000'000;
 // How often a long wait checks whether a clock with no bound has got one.
 constexpr std::int64_t kRetry = 100'000'000;
+constexpr int kSureOmission = 8;
 
 // A long wait goes in stages. This is how much of it the next stage leaves, or 0 if that is the last.
 std::int64_t left_after_stage(const Aim& aim) {
@@ -117,17 +118,23 @@ class Sleeper {
   // pulse.
   void note_omission(std::int64_t deadline, std::int64_t now) {
     sleeps_when_late_ = sleeps_when_late_ || (from_reading_ && deadline < last_reading());
-    const std::int64_t since_last = now - (deadline - periods_.step(0));
-    has_omitted_ |= from_reading_ && loop_.period() >= ledger()->schedule.period &&
-                    since_last < loop_.period() + loop_.delay() && ticks_.has_left_out_a_sleep(now);
+    const std::int64_t previous = deadline - periods_.step(0);
+    const std::int64_t delay = loop_.delay();
+    if (!from_reading_ || loop_.period() < ledger()->schedule.period ||
+        now - previous >= loop_.period() + delay || !ticks_.has_left_out_a_sleep(now))
+      return;
+    // Otherwise the work before that sleep may have used it up alone. The library sees only all of the work.
+    const bool is_due_to_delay =
+        ticks_.has_left_out_a_sleep(previous + delay) || !ticks_.has_left_out_a_sleep(now - delay);
+    omission_ = is_due_to_delay ? kSureOmission : kSureOmission / 4;
   }
 
-  // A delay costs the loop a sleep in period after period, and a slow pass only once.
+  // A delay costs the loop a sleep in period after period, and slow passes only for a while.
   void weigh_omission() {
-    constexpr int kWeight = 8;
-    const bool counts = std::exchange(has_omitted_, false) && !sleeps_when_late_ && loop_.delay() != 0;
-    omissions_ = std::clamp(omissions_ + (counts ? kWeight : -1), 0, 3 * kWeight);
-    if (omissions_ > 2 * kWeight) loop_.refuse_delay();
+    const int weight = std::exchange(omission_, 0);
+    const bool counts = weight != 0 && !sleeps_when_late_ && loop_.delay() != 0;
+    omissions_ = std::clamp(omissions_ + (counts ? weight : -1), 0, 3 * kSureOmission);
+    if (omissions_ > 2 * kSureOmission) loop_.refuse_delay();
   }
 
   void learn(std::int64_t deadline, std::int64_t now) {
@@ -201,9 +208,9 @@ class Sleeper {
   std::uint64_t readings_ = 0;
   std::uint64_t readings_at_expiry_ = 0;
   int first_sleeps_ = 0;
+  int omission_ = 0;  // The weight of a sleep that it has left out since its last tick.
   int omissions_ = 0;
   bool has_several_ = false;
-  bool has_omitted_ = false;       // Since its last tick.
   bool sleeps_when_late_ = false;  // It has named a deadline which it knew to have passed.
   bool from_reading_ = false;      // The thread read the clock before it named its last deadline.
 };

@@ -153,6 +153,21 @@ TEST(SleepingLoop, AFastLoopGoesOnSpinningWhileASlowerOneCatchesUpAfterAStall) {
   });
 }
 
+TEST(SleepingLoop, AFastLoopSpinsAgainIfASlowerOneOverrunsAnyway) {
+  play({.has_one_cpu = true}, [] {
+    start_thread([] {
+      Nanos deadline = time_with_phase(10ms, 0ms);
+      run_loop(deadline, 10ms, 5);
+      while (!main_has_ended()) idle(12ms), sleep_to(deadline += 20ms);
+    });
+    Nanos deadline = time_with_phase(1ms, 0ms);
+    int on_tick = 0;
+    for (int tick = 0; tick < 3000; ++tick)
+      run_loop(deadline, 1ms, 1), on_tick += static_cast<int>(is_on_tick(1ms));
+    EXPECT_GT(on_tick, 2800);
+  });
+}
+
 // The phase moves while the clock is untrusted, and the trust returns `after` a tick. Gives how many of the
 // loop's firings were on neither phase.
 int firings_between_the_phases(Nanos period, Nanos leap, Nanos after) {

@@ -99,12 +99,12 @@ TEST(TickChoice, OfTwoLoopsThatLeaveOutPassedDeadlinesBothKeepTheirPulsesAndOneI
   }
 }
 
-TEST(TickChoice, ASecondLoopKeepsADelayThatFitsThroughOneSlowPass) {
+TEST(TickChoice, ASecondLoopKeepsADelayThatFitsThroughAFewSlowPasses) {
   play({}, [] {
     loop_beside(time_with_phase(1ms, 0ms), 1ms);
     Pulses pulses(Sleeps::kIfEarly, 900us);
     pulses.give(20, 400us);
-    pulses.give(1, 400us, 600us);
+    pulses.give(4, 400us, 600us);
     pulses.give(20, 400us);
     EXPECT_TRUE(pulses.rose_on_tick());
     EXPECT_LT(gained(), 1us);
