@@ -227,6 +227,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [Guests that had long left made those beside controllers drop out](departed-guests-starve-those-beside-controllers.md) | fixed |
 | [On a steered reference, a crowd does not slow its rounds, and drops out](steered-crowd-never-slows-down.md) | fixed |
 | [Busy guests are late beside real-time loops of 80% or more, or at 64 to a core](busy-guests-beside-heavy-real-time-loops.md) | **open** |
 | [A crowd that boots at once on a few cores can take over 3 s](crowd-boots-late.md) | **open** |
@@ -258,6 +259,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Stalls of the machine kept the daemon real-time](stall-renews-the-daemons-priority.md) | fixed |
 | [Real-time turns took 40% of a core where 20% are promised](turns-add-up-on-a-core.md) | fixed |
 | [One guest could make Linux stop its neighbours' controllers for 50 ms](turns-fill-a-controllers-gap.md) | fixed |
+| [The daemon's turns held a controller for longer the more regions there were](turns-grow-with-the-count-of-regions.md) | fixed |
 | [The watchdog killed an agent that was only kept waiting](watchdog-kills-an-agent-that-is-kept-waiting.md) | fixed |
 | [Beside a cycle with short sleeps, a guest dropped out for seconds](short-sleeps-starve-the-agent.md) | fixed |
 | [Beside a cycle, an unannounced jump stayed SYNCED for up to 1.3 s](jump-is-seen-late-beside-a-cycle.md) | fixed |
