@@ -6,7 +6,7 @@ import time
 from decimal import Decimal
 
 import pytest
-from rig import PREFIX, run
+from rig import PREFIX, run, wait_for
 
 DELAY_REQ, SYNC, FOLLOW_UP, DELAY_RESP = 1, 0, 8, 9
 STAMPS = {SYNC: "ptp.v2.sdr.origintimestamp", FOLLOW_UP: "ptp.v2.fu.preciseorigintimestamp",
@@ -46,6 +46,12 @@ def test_correction_fields_and_timestamps_read_the_same(tmp_path):
 def test_a_live_capture_holds_whole_exchanges_on_the_true_time(plant, responders):
     plant.start_daemon("off", *(["--cpu", max(os.sched_getaffinity(0))] if responders == 1 else []))
     plant.boot("press", "--transport", "both")
+    # An agent does not stream in every second. Each capture must be right, and one must have a stream.
+    wait_for(lambda: any(response["streamed"] for *_, response in check_a_capture(plant, responders)), 60,
+             "a streamed exchange")
+
+
+def check_a_capture(plant, responders):
     start = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     result = plant.in_guest("press", "capture", plant.folder / "live.pcap")
     end = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
@@ -67,10 +73,10 @@ def test_a_live_capture_holds_whole_exchanges_on_the_true_time(plant, responders
     assert len({request["sequence"] for request, *_ in exchanges}) == len(exchanges)
     assert {request["source"] for request, *_ in exchanges} == {"02:00:00:00:00:01", "02:00:00:00:00:02"}
     assert any(response["correction"] > 0 for *_, response in exchanges)
-    assert any(response["streamed"] for *_, response in exchanges)
     for request, sync, _, response in exchanges:
         assert request["correction"] == (response["correction"] if response["streamed"] else 0)
         assert sync["streamed"] == request["streamed"] and (sync["streamed"] or sync["correction"] == 0)
+    return exchanges
 
 
 def test_a_reader_that_starts_late_gets_the_whole_second(plant):
