@@ -422,6 +422,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [Under `cotime run`, a second loop with a pulse can stay at half its rate](run-delay-keeps-a-pulsed-loop-slow.md) | **open** |
 | [`cotime run` misjudges a loop whose other sleeps it has not seen](run-misjudges-sleeps-that-it-never-saw.md) | **open** |
 | [Under `cotime run`, a busy loop is late for a few ticks as it locks](run-busy-loop-is-late-as-it-locks.md) | **open** |
 | [Under `cotime run`, a recovering loop may fire once between the old phase and the new](run-fires-off-phase-as-it-recovers.md) | **open** |

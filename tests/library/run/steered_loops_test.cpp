@@ -385,7 +385,8 @@ TEST(SteadyLoop, MayBeginAgainFromAReadingJustAfterATick) {
 
 TEST(SteadyLoop, OfHalfTheSchedulesPeriodMayBeginAgainAfterASmallOverrun) {
   play({}, [] {
-    expect_aligned(now(), 500us);
+    Nanos deadline = now();
+    run_loop(deadline, 500us, 100);
     work(505us);
     expect_aligned(now(), 500us);
   });

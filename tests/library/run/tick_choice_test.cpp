@@ -122,6 +122,23 @@ TEST(TickChoice, IsTheFirstSleepThoughTheLoopBeginsAgainBeforeItsSecond) {
   });
 }
 
+TEST(TickChoice, ASecondLoopWithAPulseRegainsItsRateAfterOverrunningAsItStarts) {
+  play({}, [] {
+    loop_beside(time_with_phase(1ms, 0ms), 1ms);
+    Nanos next = time_with_phase(8ms, 5ms);
+    Nanos period{};
+    for (int pass = 0; pass < 50; ++pass) {
+      sleep_to(next);
+      sleep_to(next + 1100us);
+      work(pass < 3 ? 4ms : 1ms);
+      for (period = 4ms; next + period < now();) period += 4ms;
+      next += period;
+    }
+    EXPECT_LE(period, 12ms);
+    known_bug("run-delay-keeps-a-pulsed-loop-slow", period == 4ms);
+  });
+}
+
 TEST(TickChoice, ASecondLoopKeepsAPulseThatItAddsLater) {
   play({.relative_sleeps = true}, [] {
     loop_beside(time_with_phase(1ms, 0ms), 1ms);
