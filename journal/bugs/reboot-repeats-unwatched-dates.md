@@ -1,6 +1,6 @@
 # A reboot that repeats dates hides the end of the last boot
 
-**Found by** reading the roll's code, and then shown on the real programs. **A limit**, which 0.7.0 has too.
+**Found by** reading the roll's code, and then shown on the real programs. **Open.** Release 0.7.0 has it too.
 
 **How it shows.** The daemon stops, a guest drops out, and the host reboots with its system clock set back. Once the new boot has passed that date with the guest SYNCED, the host's `audit` calls it good, and `events` clears it. The guest need not have come or left.
 
@@ -14,5 +14,7 @@ The first boot may have run on for any time, so to say unknown in the first hist
 |---|---|
 | Doubt only a boot whose clock is seen to start before the last look | It still gives no end for the doubt. And a clock that is set back by less than the outage is not seen |
 | Record the shutdown from a unit of its own | A power cut leaves no such record, and a host must become good again after one |
+
+The proof holds only for a power cut. A unit of its own could note the time of each clean shutdown, and the next daemon could end the first pass there. That has not been tried.
 
 **Test.** tests/storage/events/test_unseen_steps.py is expected to fail. It also asserts the limit: the date is not good before the second boot, and a dropout that the daemon did see is not cleared by it.

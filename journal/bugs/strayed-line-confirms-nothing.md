@@ -24,4 +24,6 @@ In the runs of the middle row that took 45 to 60 ms, four times in a run, which 
 | Start a marker's dropout at the marker's date | The date is read after the signal has changed, so a marker that is held up would make bad readings good. A paused VM's pause would be good too |
 | Let an exchange confirm across a marker if it finds the counter unmoved | It wins a fifth of the loss. But a marked jump may undo an unmarked one, which is unknown today and would be good |
 
+With the fix, two runs of that seed beside 6 busy loops got 99.7% each. The heavier loads were not run again, since the fix does nothing for the delay.
+
 **Test.** `TheTimeBeforeADropoutIsConfirmedThoughItsLastLineHasStrayedSince`, in tests/agent/statistics_test.cpp. `events_random_faults` is unchanged.
