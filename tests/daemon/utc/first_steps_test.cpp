@@ -3,6 +3,7 @@
 
 #include "daemon/utc/source_chain.h"
 #include "daemon/utc/stated_rates.h"
+#include "support/known_bug.h"
 
 namespace cotime::utc::boot {
 namespace {
@@ -80,11 +81,11 @@ TEST_F(FirstSteps, OfAChronydThatCannotBeAskedEndOnceItHasKeptTheClockForLongEno
 
 class CopiedCard : public FirstSteps {
  protected:
-  // chronyd polls the card every 4 s, and finds the clock on time.
-  static host::Links card(SourceState ptp4l, std::uint32_t sample_age_s) {
+  // chronyd polls the card every 4 s by default, and finds the clock on time.
+  static host::Links card(SourceState ptp4l, std::uint32_t sample_age_s, std::int8_t poll = 2) {
     return {.chronyd = {{.source = {SourceState::kFollowing, SourceProgram::kChronyd, 0x50484330},
                          .is_reference_clock = true,
-                         .poll = 2,
+                         .poll = poll,
                          .sample_age_s = sample_age_s}},
             .ptp4l = {{{ptp4l, SourceProgram::kPtp4l, 0xABC, 6}}}};
   }
@@ -117,6 +118,14 @@ TEST_F(CopiedCard, GivesNoEstimateOnceChronydsSampleIsOverdue) {
   static_cast<void>(awaits_after(1min, card(SourceState::kFollowing, 12)));
   EXPECT_TRUE(has_estimate());
   static_cast<void>(awaits_after(1s, card(SourceState::kFollowing, 13)));
+  EXPECT_FALSE(has_estimate());
+}
+
+TEST_F(CopiedCard, GivesNoEstimate10sAfterItsLastReadingWhateverThePoll) {
+  // A sample is dated at the middle of its poll.
+  static_cast<void>(awaits_after(1min, card(SourceState::kFollowing, 8 + 11, 4)));
+  known_bug("slow-poll-keeps-a-stale-estimate", !has_estimate());
+  static_cast<void>(awaits_after(1s, card(SourceState::kFollowing, 33, 4)));
   EXPECT_FALSE(has_estimate());
 }
 

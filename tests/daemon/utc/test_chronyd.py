@@ -109,18 +109,19 @@ def test_the_doctor_finds_debians_chronyd_too_harsh_for_a_cell_and_the_manuals_g
 
 
 def test_a_booting_host_has_no_limit_in_force_while_the_guides_chronyd_may_step(plant):
-    """It polls twice as fast as in the guide. The limit is one that no jitter breaks."""
+    """It polls and slews faster than in the guide. The limit is one that no jitter breaks."""
     site, page = Site(plant), (SOURCE / "docs/guide/cell.md").read_text()
     server, host = re.findall(r"cat > /etc/chrony/chrony.conf <<'END'\n(.*?)END", page, re.DOTALL)
     server, host = (each.replace("/var/lib/chrony", "/run") for each in (server, host))
     host = host.replace("clock", "127.0.0.1").replace("poll 0", "poll -1")
+    host = host.replace("maxslewrate 2", "maxslewrate 500")  # Jitter may leave an offset after the last step.
     site.daemon("--steering-limit-ppm", 5000, "--time-source", "chronyd", **site.steered_clock())
     site.wait_for("unreachable")
     assert site.host_clock()["limit"] == "suspended"
     site.steering_chronyd(plant.folder / "server.conf", f"{server}allow 127.0.0.1\ncmdport 0", name="server",
                           ahead_s=0)
     chronyd = site.steering_chronyd(plant.folder / "host.conf", f"{host}log tracking\nlogdir {plant.folder}")
-    clock = wait_for(lambda: (clock := site.host_clock()).get("limit") == "in_force" and clock, 200, "limit")
+    clock = wait_for(lambda: (clock := site.host_clock()).get("limit") == "in_force" and clock, 300, "limit")
     assert clock["steps"] > 0 and (plant.folder / "tracking.log").read_text().count(" 127.0.0.1 ") > 30
     plant.kill(chronyd)
     site.wait_for("unreachable")

@@ -1,6 +1,10 @@
 """The grandmaster's quality, under the real timemaster and under linuxptp 4's hardening."""
 
+import signal
+import time
+
 import pytest
+from known_bug import known_bug, the_bug
 from rig import PREFIX, run, wait_for
 from time_daemons import Site
 
@@ -39,6 +43,22 @@ def test_the_deputy_asks_the_ptp4l_of_a_timemaster_that_has_no_read_only_socket(
     assert site.doctors_word()["health"] == "warning"
     site.deputy(deputy)
     assert site.wait_for_grandmaster()["quality"]["accuracy_ns"] == 100
+
+
+@known_bug("hung-deputy-silences-the-source")
+def test_a_hung_deputy_does_not_change_the_answer(plant):
+    site = Site(plant)
+    site.grandmaster(far := site.cable()[1])
+    run(*site.inside, "timeout", 40, "sh", "-c",
+        f"until [ -S /run/grandmaster-{far} ]; do sleep 0.1; done; sleep 1;"
+        f"chmod 0 /run/grandmaster-{far}; ln -s grandmaster-{far} /run/ptp4l")
+    deputy = site.deputy("/run/cotime-source")
+    site.daemon(privileged=False)
+    site.wait_for("following")
+    deputy.send_signal(signal.SIGSTOP)
+    time.sleep(5)  # Its last answer lasts for 4 s.
+    with the_bug():
+        assert site.source()["state"] == "following"
 
 
 @pytest.mark.parametrize("folder", ["/run", "/run/ptp"])

@@ -86,8 +86,9 @@ class Site:
 
     def deputy(self, path):
         """The test plays systemd's part."""
-        self.plant.start(*self.inside, sys.executable, "-c", ON_A_SOCKET, path, PREFIX / "bin/cotime-host",
-                         "--source-deputy", env=os.environ | {"COTIME_TIME_SOURCE": "auto"})
+        return self.plant.start(*self.inside, sys.executable, "-c", ON_A_SOCKET, path,
+                                PREFIX / "bin/cotime-host", "--source-deputy",
+                                env=os.environ | {"COTIME_TIME_SOURCE": "auto"})
 
     def chronyd(self, *directives, socket="/", **options):
         root = unpack("chrony")
