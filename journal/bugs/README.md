@@ -321,6 +321,8 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A kernel timestamp from between two steps can get a false bound](bridge-cannot-see-between-steps.md) | **proved limit** |
 | [After a step ahead and its correction, a bridge gives no bound for the length of the step](bridge-doubts-skipped-times.md) | **proved limit** |
 | [A fed guest's system clock does not always leap with its host's](fed-guest-leaps-apart-from-its-host.md) | **open** |
+| [A deputy that hangs makes a sound source `silent`](hung-deputy-silences-the-source.md) | **open** |
+| [A chronyd that polls its card slowly keeps a stale estimate for over 10 s](slow-poll-keeps-a-stale-estimate.md) | **open** |
 | [After a slight breach of the steering limit, a far deadline is wrong for over 20 ms](slight-breach-misleads-deadlines.md) | **open** |
 | [Through chrony, the guest's system clock is over 1 µs off when the host starts or ends a slew](system-clock-lags-a-slew-of-the-host.md) | **proved limit** |
 | [Translations are wrong for up to 20 ms after the host's system clock steps](translation-lags-a-step.md) | **open** |
