@@ -30,6 +30,16 @@ The first three rows are the tester's, from a patch in which the timing thread r
 
 Lifting every round also passes. It was not chosen, since it interrupts a controller that leaves room, and since a crowd of such agents would outrank the daemon.
 
+## The sweep
+
+Real programs ran beside 24 cycles, from 100 Hz to 16 kHz, with 20 µs to 8 ms free or no sleep at all. Each ran once for 3.8 s, with one marked pause. No guest had any other dropout.
+
+| | own oscillator | shared | steered, beside a busy loop | on `tai` |
+|---|---|---|---|---|
+| the slowest recovery, ms | 76 | 54 | 69 | 47 |
+
+In emulated VMs, only the controller that never yields was run, on the stock and the real-time kernel.
+
 ## The cost
 
 See [the controllers' hold-ups](hold-ups.md#what-the-rescuers-deadline-costs). A controller of 100 Hz that takes 85% used to be left alone at any price. On an own oscillator it is now interrupted, since its work outlasts the 9 ms less a period.

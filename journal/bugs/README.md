@@ -85,6 +85,9 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A wrong stated rate could leave SYNCED readings 2 ms wrong](wrong-stated-rate-reaches-2-ms.md) | fixed |
 | [At a stated rate, a guest stopped renewing its margin, and dropped out 30 s later](margin-is-never-renewed.md) | fixed |
 | [An asymmetry whose delay has ended carries the clock past the truth](stale-asymmetry-overshoots.md) | **open** |
+| [Pauses wear a true asymmetry down, and the next save stores the loss](pause-drops-a-true-asymmetry.md) | **open** |
+| [The true error is 24 to 44 ns worse than 0.7.0's](spot-checks-raise-the-error.md) | **open** |
+| [An unanswered round keeps a model whose margin is shorter than it need be](unanswered-round-keeps-a-short-margin.md) | **open** |
 
 ## Order across jumps and markers
 
@@ -231,7 +234,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [On a steered reference, a crowd does not slow its rounds, and drops out](steered-crowd-never-slows-down.md) | fixed |
 | [Busy guests are late beside real-time loops of 80% or more, or at 64 to a core](busy-guests-beside-heavy-real-time-loops.md) | **open** |
 | [A crowd that boots at once on a few cores can take over 3 s](crowd-boots-late.md) | **open** |
-| [In a boot of 128 guests to a core, one that was early could drop out](dense-boot-outlasts-a-young-margin.md) | **open** in part, under [busy guests](busy-guests-beside-heavy-real-time-loops.md) |
+| [In a boot of 128 guests to a core, one that was early could drop out](dense-boot-outlasts-a-young-margin.md) | **open** |
 | [On a busy host, an own oscillator was wrong for longer than is promised](own-oscillator-is-wrong-for-longer.md) | **open** |
 | [A margin of about 14 ms or less lapses while the agent waits for a controller's gap](shortest-margins-wait-for-a-gap.md) | fixed |
 | [Beside a controller that never yields, the agent is slow to save, and to answer anybody but its owner](starved-agent-answers-no-command.md) | **open** |
@@ -253,7 +256,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A guest with a short margin dropped out beside a controller that never yields](rescuer-is-too-slow-for-a-short-margin.md) | fixed |
 | [With the state disk hung, the rescuer gave priority 98 to threads that served a plain user](rescuer-lends-to-a-users-work.md) | fixed |
 | [With a short margin, the rescuers of 24 idle guests made them drop out](rescuers-of-a-crowd-cause-dropouts.md) | fixed |
-| [On an overloaded host, the agents' rescuers starved every guest for good](rescuers-starve-an-overloaded-host.md) | fixed |
+| [On an overloaded host, the agents' rescuers starved every guest for good](rescuers-starve-an-overloaded-host.md) | **open** |
 | [A responder returns to the core on which a real-time task starved it](responder-returns-under-a-real-time-task.md) | fixed |
 | [A guest exceeded its rate limit under its neighbours' names](ring-limit-goes-by-name.md) | fixed |
 | [Stalls of the machine kept the daemon real-time](stall-renews-the-daemons-priority.md) | fixed |
@@ -263,6 +266,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [The watchdog killed an agent that was only kept waiting](watchdog-kills-an-agent-that-is-kept-waiting.md) | fixed |
 | [Beside a cycle with short sleeps, a guest dropped out for seconds](short-sleeps-starve-the-agent.md) | fixed |
 | [Beside a cycle, an unannounced jump stayed SYNCED for up to 1.3 s](jump-is-seen-late-beside-a-cycle.md) | fixed |
+| [The agent holds up a controller on its vCPU](agent-holds-up-controllers.md) | **open** |
 
 ## The daemon: its reference, its regions and the standby
 
@@ -911,3 +915,4 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [The simulator said "Every promise held" of guests that never came back](unjudged-wait-passes-for-held.md) | fixed |
 | [A cloud's usual stolen time excused a miss of any size](usual-stolen-time-excuses-any-miss.md) | fixed |
 | [A test's wait failed on a file that was not there yet](wait-fails-on-a-file-that-is-not-there-yet.md) | fixed |
+| [The simulator's judge watches a correction for only 100 ms](judge-stops-watching-an-overshoot.md) | **open** |

@@ -26,3 +26,13 @@ That breaks the promised 3 s, and is listed with [the crowd that boots late](cro
 **Tests.** `RescuePolicy.GivesWayOnceOtherRescuesHaveFilledTheCore`, and the two beside it for when it must not. No test runs the real crowd, which holds up the whole machine.
 
 **Later,** [the rescuer's deadline](../rescue-deadline.md) sized both the slack and the rest by the guests to a core, and counted a VM as alone. So a long stall of one guest's core no longer makes its rescuer rest for a second.
+
+These are plain boots of 800 idle own oscillators on two cores of a busy VM, in alternating runs. The guests were counted six times, from 6 to 16 s after their start.
+
+| | SYNCED at the second count; at the last | the rescuers' share of the cores, % |
+|---|---|---|
+| 0.8.0 | 673; 799, and 116; 702 | 8.1, 19.9 |
+| the deadline | 762; 795, and 797; 799 | 3.5, 1.6 |
+| no rescuers | 800; 800 | 0 |
+
+So they do less harm, and still some.

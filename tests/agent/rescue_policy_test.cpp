@@ -241,6 +241,15 @@ TEST(RescuePolicy, InterruptsNoControllerThatLeavesRoomBeforeTheDeadline) {
   }
 }
 
+TEST(RescuePolicy, HoldsUpNoControllerThatSleepsInEachPeriod) {
+  const Script script{
+      .margin = 1600ms, .rest = kOwnRest, .promised = kOwnPromise, .controller_runs = cycle_of(250us, 60us)};
+  const std::vector<Round> rounds = ScriptedCore::rounds_of(script, 1s);
+  const auto lifted = std::ranges::count_if(rounds, &Round::lifted);
+  EXPECT_LE(lifted, 150);  // The manual's figure.
+  known_bug("agent-holds-up-controllers", lifted == 0);
+}
+
 // Rounds that are far apart could miss every gap of a controller that has begun to yield again.
 TEST(RescuePolicy, WaitsForAGapBeforeEachTurnIfTheDeadlineAllows) {
   const std::vector<Round> seldom = ScriptedCore::rounds_of({.margin = 400ms, .rest = 100ms}, 600ms);

@@ -11,7 +11,7 @@ TEST_F(Estimate, BlocksHideRoundsThatAreAllLate) {
     return 300 + world.exponential(50) + (world.chance(0.85) ? world.uniform(0, 600) : 0);
   };
   rig.run(2);
-  EXPECT_LE(quantile(rig.run(20).synced_errors, 0.99), 40);
+  EXPECT_LE(quantile(rig.run(20).synced_errors, 0.99), 35);
 }
 
 TEST(Estimates, MoreJitterInOneDirectionIsAllowedFor) {

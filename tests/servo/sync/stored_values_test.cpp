@@ -140,6 +140,19 @@ TEST_P(StoredValues, ADelayThatEndsBetweenTwoBootsBringsNoOvershoot) {
   known_bug("stale-asymmetry-overshoots", tally.most_ahead <= 250);
 }
 
+TEST_P(StoredValues, APauseAfterWhichBothDirectionsAreQuickerKeepsTheAsymmetry) {
+  boot(0, 0);
+  rig.run(3);
+  delay(600);
+  rig.run(2);
+  ASSERT_NEAR(to_store().asymmetry_ns, 300, 50);
+  rig.freeze(0.3);
+  rig.world.to_host = [](World& world, Path) { return 100 + world.exponential(100); };
+  delay(400);
+  EXPECT_EQ(rig.run(3).broken(), 0);
+  known_bug("pause-drops-a-true-asymmetry", std::abs(to_store().asymmetry_ns - 300) <= 50);
+}
+
 TEST_P(StoredValues, AColdFirstRoundAfterARestartIsNoAsymmetry) {
   boot(0, 0);
   rig.run(5);
