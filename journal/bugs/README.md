@@ -267,6 +267,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Beside a cycle with short sleeps, a guest dropped out for seconds](short-sleeps-starve-the-agent.md) | fixed |
 | [Beside a cycle, an unannounced jump stayed SYNCED for up to 1.3 s](jump-is-seen-late-beside-a-cycle.md) | fixed |
 | [The agent holds up a controller on its vCPU](agent-holds-up-controllers.md) | **open** |
+| [The rescuer spun at priority 99 for as long as a command lasted](rescuer-spins-during-a-command.md) | fixed |
 
 ## The daemon: its reference, its regions and the standby
 

@@ -34,6 +34,7 @@ struct Script {
   Nanos round = 100us;  // The CPU time of one.
   Nanos promised = kSharedPromise;
   std::int64_t guests_per_core = 1;
+  bool called = false;  // Root sends one command after another.
   std::function<bool(Nanos)> controller_runs = [](Nanos) { return true; };
   bool neighbours_fill_the_gaps = false;  // They leave the core only to a real-time thread.
   Span rescues_fill_the_core{};           // The neighbours', so that not even the highest boost gets it.
@@ -68,6 +69,12 @@ class ScriptedCore final : public Scheduler {
     return core.others_;
   }
 
+  static int waits_of(const Script& script, Nanos length) {
+    ScriptedCore core(script, length);
+    Policy(core.pulses_, 99, core).run();
+    return core.waits_;
+  }
+
   [[nodiscard]] Pulse::Time now() const override { return Pulse::Time{1h} + elapsed_; }
   [[nodiscard]] Nanos cpu_time_of(pid_t thread) const override { return thread == kTiming ? used_ : 0ns; }
   [[nodiscard]] Nanos cpu_time_of_others() const override { return used_; }
@@ -86,12 +93,14 @@ class ScriptedCore final : public Scheduler {
   }
   void wake(pid_t /*thread*/) override {}
   void sleep_for(Nanos time) override { static_cast<void>(wait_until(now() + time, false)); }
-  [[nodiscard]] Event wait_until(Pulse::Time time, bool /*hears_calls*/) override {
+  [[nodiscard]] Event wait_until(Pulse::Time time, bool hears_calls) override {
+    ++waits_;
+    if (script_.called && hears_calls) return Event::kCall;
     for (step(); now() < time && elapsed_ < length_;) step();
     return elapsed_ < length_ ? Event::kNone : Event::kStop;
   }
   [[nodiscard]] bool await_alarm() override {
-    while (now() < alarm_ && elapsed_ < length_) step();
+    while (!script_.called && now() < alarm_ && elapsed_ < length_) step();
     return elapsed_ < length_;
   }
 
@@ -151,6 +160,7 @@ class ScriptedCore final : public Scheduler {
   Nanos longest_{};
   Nanos used_{};
   Nanos others_{};
+  int waits_ = 0;
   bool lifts_others_ = false;
   Nanos left_{};   // Of the present round.
   Nanos slice_{};  // How long the thread has had the core.
@@ -302,6 +312,15 @@ TEST(RescuePolicy, AGuestThatIsAloneIsRescuedSoonAfterALongStallOfItsCore) {
 TEST(RescuePolicy, DoesNotGiveWayForOneTurnInWhichTheMachineStoodStill) {
   const Script script{.margin = 400ms, .guests_per_core = 1000, .rescues_fill_the_core = {600ms, 680ms}};
   EXPECT_LT(longest_gap(script, 2s), 400ms);
+}
+
+TEST(RescuePolicy, SleepsBetweenItsPollsDuringACommand) {
+  const Script script{.margin = 1600ms,
+                      .rest = kOwnRest,
+                      .promised = kOwnPromise,
+                      .called = true,
+                      .controller_runs = [](Nanos) { return false; }};
+  EXPECT_LT(ScriptedCore::waits_of(script, 1s), 300);
 }
 
 // Such a call does not alert the rescuer. It needs a new thread, and about a millisecond of CPU time.

@@ -177,10 +177,11 @@ void Policy::attend_to_command(Pulse::Time now) {
   command_->due = scheduler_.now() + (command_->starved ? kBetweenSlices : kTurn);
 }
 
-// For `time`, and on until `idle_until` unless a command comes. False once it is time to stop.
+// For `time`, and on until `idle_until` unless a command needs a look. False once it is time to stop.
 bool Policy::rest(Nanos time, Pulse::Time idle_until) {
   for (const Pulse::Time soonest = scheduler_.now() + time;;) {
-    const Pulse::Time until = command_ ? std::min(soonest, command_->due) : std::max(soonest, idle_until);
+    const Pulse::Time until =
+        std::min(std::max(soonest, idle_until), command_ ? command_->due : Pulse::Time::max());
     const Scheduler::Event event = scheduler_.wait_until(until, !command_);
     if (event == Scheduler::Event::kStop) return false;
     const Pulse::Time now = scheduler_.now();
