@@ -383,6 +383,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [A slow exchange can end a cycle's trust sooner than it had said](exchange-ends-a-cycles-trust-early.md) | **open** |
 | [A Python handler that runs as a wait begins is told of cotime's pipe](python-handler-is-told-of-the-pipe.md) | **open** |
 | [Two cycles on one event loop fired out of order](two-cycles-on-one-loop-fire-late.md) | **open** |
 | [A forked child's check takes the notice of its parent's watch](inherited-watch-takes-the-notice.md) | **open** |
@@ -429,6 +430,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [Under `cotime run`, a signal to the process group comes twice](run-passes-a-groups-signal-twice.md) | **open** |
 | [Under `cotime run`, a second loop with a pulse can stay at half its rate](run-delay-keeps-a-pulsed-loop-slow.md) | **open** |
 | [`cotime run` misjudges a loop whose other sleeps it has not seen](run-misjudges-sleeps-that-it-never-saw.md) | **open** |
 | [Under `cotime run`, a busy loop is late for a few ticks as it locks](run-busy-loop-is-late-as-it-locks.md) | **open** |
