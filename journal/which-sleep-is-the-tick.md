@@ -30,7 +30,19 @@ The first form passed the testers' cases, and failed about one drawn program in 
 | The delay had used up a pulse, so the library forgot that there was one | A period with one sleep does not clear the distances |
 | Another loop's step made a pulsed leader late | A sleep that is left out counts whenever the loop has a delay |
 
+## What still fails
+
+Of the first 2,000 seeds, on which these rules were worked out, up to four failed. Of 2,000 fresh ones, from 200000 on, 19 did. We sorted those by their symptoms, and did not trace them.
+
+| programs | symptom |
+|---|---|
+| 12 | [A pulsed loop that skips stays slow](bugs/run-delay-keeps-a-pulsed-loop-slow.md) |
+| 5 | A pulsed loop that makes no call when it is late has the wrong edge or width, [as when its sleeps were not seen](bugs/run-misjudges-sleeps-that-it-never-saw.md) |
+| 2 | [A busy loop of half `--period` has uneven periods](bugs/run-busy-half-period-loop-is-uneven.md) |
+
+The test leaves out a pulsed absolute loop that did not make its first two calls, and any run whose clock was stepped in or just before its quiet time. CI runs the first 20 seeds.
+
 ## The design that we did not build
 
 Only the loop that has exactly `--period` could step the clock, and every other could get one constant delay or none. That would have removed some 450 lines.
-But a lone loop of another period would find itself late, and a busy second loop would lose its ticks, and the manual promises both. So the rules above were added to the election of a leader, and `src/library/run` has grown by about 450 lines.
+But a lone loop of another period would find itself late, and a busy second loop would lose its ticks, and the manual promises both. So the rules above were added to the election of a leader, and `src/library/run` has grown by about 550 lines.

@@ -430,6 +430,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [Under `cotime run`, a busy loop of half `--period` can keep uneven periods](run-busy-half-period-loop-is-uneven.md) | **open** |
 | [Under `cotime run`, a signal to the process group comes twice](run-passes-a-groups-signal-twice.md) | **open** |
 | [Under `cotime run`, a second loop with a pulse can stay at half its rate](run-delay-keeps-a-pulsed-loop-slow.md) | **open** |
 | [`cotime run` misjudges a loop whose other sleeps it has not seen](run-misjudges-sleeps-that-it-never-saw.md) | **open** |

@@ -1,6 +1,6 @@
 # Under `cotime run`, a second loop with a pulse can stay at half its rate
 
-**Open.** **Found by** the test of drawn programs, in about one of a thousand.
+**Open.** **Found by** the test of drawn programs, where 12 of 2,000 fresh ones showed such a loop.
 
 **How it shows.** A loop with two sleeps in each period skips the deadlines that it has missed, and is not the leader. It overruns each of its first periods. It then goes on skipping for good, and the report calls it a punctual loop of the longer period.
 
