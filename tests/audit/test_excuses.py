@@ -356,6 +356,16 @@ def test_a_second_marker_may_add_only_drift(judge, after_s, lead_ms, caught):
     assert ("no_leap_ahead" in judge(threads={"first": records})) == caught
 
 
+@pytest.mark.parametrize("cut_at, rises_at, caught", [
+    (None, 5.9, False), (None, 8.1, True), (4.5, 8.1, False), (4.5, 12, True), (5.5, 8.1, True),
+])
+def test_only_a_page_that_is_already_cut_may_put_off_the_count_of_a_marker(judge, cut_at, rises_at, caught):
+    events = [event("hang", 4, 8, process="agent"), event("mark", 5, marked=[0])]
+    events += [event("truncate", cut_at, what="page")] if cut_at else []
+    records = [unbounded(tenth / 10, disruptions=int(tenth / 10 >= rises_at)) for tenth in range(30, 140)]
+    assert ("disruptions_rise" in judge(events, {"first": records})) == caught
+
+
 @pytest.mark.parametrize("lead_ms, caught", [(13, False), (14, True)])
 def test_markers_add_a_quantum_each_whatever_the_bound(judge, lead_ms, caught):
     records = [reading(5, status=HOLDOVER, error=2000 * MS), unbounded(30, lead_ms * MS, disruptions=20)]

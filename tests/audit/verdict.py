@@ -428,7 +428,9 @@ class GuestChecks:
             watched = any(span.touches(at - 1, at - SLACK) for span in self.seen) and until < timeline.end - 1
             if len(others) == 1 and watched:
                 since = at if event.get("marked") else until
-                rose = any(span.touches(since, until + 1) for span in self.disrupted)
+                # A handle whose page is cut has left its epoch, and counts again only as it comes back.
+                due = max([until + 1, *(cut.until for cut in timeline.cuts("page") if cut.touches(at, at))])
+                rose = any(span.touches(since, due) for span in self.disrupted)
                 self.check("disruptions_rise", rose, until, "the count of disruptions did not rise")
 
     def judge_calibration(self):
