@@ -556,6 +556,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [`audit` says good while an observer that had read ahead has no bound](audit-misses-an-observer-that-read-ahead.md) | **open** |
 | [A host stays unknown after a VM with a deleted region has ended](ended-vm-keeps-its-host-unknown.md) | **open** |
 | [A file that was lost and put back left no trace, so the audit said good](file-that-is-put-back-is-audited-good.md) | **open** |
+| [For 2 s after a boot, `events` gives a length to a dropout that ended unseen](fresh-boot-lengthens-an-unseen-dropout.md) | **open** |
 | [A page that is lost with no agent hides a wrong stretch](lost-page-hides-a-wrong-stretch.md) | **proved limit** |
 | [A host was good while one of its VMs had no region](host-is-good-beside-a-vm-with-no-region.md) | **proved limit** |
 | [A marked jump is logged as `found_wrong` if its marker is lost with the region](lost-marker-is-found-wrong.md) | **open** |
@@ -891,6 +892,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 |---|---|
 | [With 512 guests, the simulator's kills and power cuts land late](simulator-kills-a-crowd-late.md) | **open** |
 | [The independent check blames a wait that a pause stopped before its first reading](audit-blames-a-wait-that-a-pause-forestalled.md) | fixed |
+| [The independent check wanted a handle on a cut page to count a marker](checker-wants-a-cut-page-to-count-markers.md) | fixed |
 | [Both checkers passed a lead of any size in two cases, and a known miss counted as held](checkers-leave-a-lead-uncapped.md) | fixed |
 | [The simulator did not compare private epochs, and the audit misnamed a fall](checkers-miss-private-epochs.md) | fixed |
 | [Checks were skipped in silence](checks-skipped-in-silence.md) | fixed |
