@@ -15,7 +15,7 @@ One deadline counts from the last round that was served. It is the earlier of tw
 A guest with no margin gets 40 ms, as before. The thread has the least real-time priority for the last quarter of its slack, and is lifted over the controller when the slack ends.
 A round is not served if all its exchanges took over 2 µs and another task took its core. A silent daemon or a slow path alone does not count, since no priority would mend those.
 
-Crowds are the reason for the old excuses. They now get one rule too: guests that share the host's kernel are rescued at most once in as many milliseconds as there are guests to a core, and rest that long after two failed turns. A VM's priorities take nothing from its neighbours, so it counts as alone.
+Crowds are the reason for the old excuses. They now get one rule too: guests that share the host's kernel are rescued at most once in as many milliseconds as there are guests to a core, and rest that long after two failed turns. From ten to a core, the promise for a jump [gives way too](bugs/lifted-crowd-starves-the-daemon.md). A VM's priorities take nothing from its neighbours, so it counts as alone.
 
 ## The options
 

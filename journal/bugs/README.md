@@ -88,6 +88,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Pauses wear a true asymmetry down, and the next save stores the loss](pause-drops-a-true-asymmetry.md) | **open** |
 | [The true error is 24 to 44 ns worse than 0.7.0's](spot-checks-raise-the-error.md) | **open** |
 | [An unanswered round keeps a model whose margin is shorter than it need be](unanswered-round-keeps-a-short-margin.md) | **open** |
+| [A clock that enters SYNCED on two rounds can still overshoot a little](narrower-young-frequency-overshoots.md) | **open** |
 
 ## Order across jumps and markers
 
@@ -268,6 +269,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Beside a cycle, an unannounced jump stayed SYNCED for up to 1.3 s](jump-is-seen-late-beside-a-cycle.md) | fixed |
 | [The agent holds up a controller on its vCPU](agent-holds-up-controllers.md) | **open** |
 | [The rescuer spun at priority 99 for as long as a command lasted](rescuer-spins-during-a-command.md) | fixed |
+| [A crowd's lifted rounds kept the daemon from every core](lifted-crowd-starves-the-daemon.md) | fixed |
 
 ## The daemon: its reference, its regions and the standby
 

@@ -363,6 +363,8 @@ TEST(RescuersDeadline, LeavesEachGuestOfACoreAMillisecondAsFarAsTheMarginAllows)
   for (const std::int64_t guests : {24, 256, 1000}) {
     for (const Nanos margin : {0ms, 1600ms}) EXPECT_GE(gap(margin, guests), guests * 1ms);
   }
+  EXPECT_EQ(gap(1600ms, 8), kOwnPromise);
+  EXPECT_GE(gap(1600ms, 48), 200ms);
   EXPECT_GT(gap(20ms, 24), kWaitForAGap + 2ms);
   for (const Nanos margin : {8ms, 30ms, 40ms, 85ms, 400ms}) EXPECT_LT(gap(margin, 1024), margin);
 }

@@ -48,8 +48,10 @@ class Deadline {
     const Nanos margin = round.holdover_margin;
     if (margin <= Nanos::zero())
       return round.sleep + std::max({4 * round.sleep, Pulse::kUsualSlack, round.crowd});
-    return std::max(std::min(round.promised, round.period + margin / 8),
-                    std::min(round.crowd, margin * 3 / 4));
+    // With each further guest, more rounds are late, and more rescuers would lift them. Beside controllers
+    // that leaves the daemon no core, so the promise gives way with the square of the crowd.
+    const Nanos promised = std::max(round.promised, round.crowd * (round.crowd / room_for_a_crowd(1)) / 10);
+    return std::max(std::min(promised, round.period + margin / 8), std::min(round.crowd, margin * 3 / 4));
   }
 
   RawTime served_{};

@@ -287,6 +287,16 @@ def test_a_clock_that_has_just_entered_synced_does_not_overshoot_in_a_silence(tm
     assert_no_overshoot_on_a_crushed_host(tmp_path, seed)
 
 
+@known_bug("narrower-young-frequency-overshoots")
+def test_a_clock_that_enters_on_a_narrower_young_frequency_does_not_overshoot(tmp_path):
+    report = report_of_a_crushed_host(tmp_path, seed=2018408)
+    broken = {name for name, judged in report["promises"].items() if not judged["held"]}
+    assert broken <= {"recovery_3s", "no_overshoot"} and not report["failures"]
+    assert report["worst"]["overshoot_ns"]["value"] <= 400  # As the README says.
+    with the_bug():
+        assert "no_overshoot" not in broken
+
+
 def test_a_clock_keeps_to_the_side_that_an_exchange_of_a_held_up_round_proved(tmp_path):
     assert_no_overshoot_on_a_crushed_host(tmp_path, seed=1018601)
 
