@@ -55,6 +55,9 @@ def test_a_process_whose_main_thread_has_ended_is_reached(plant, press):
 def test_a_user_who_cannot_look_everywhere_fails_once_a_region_is_lost(plant, press, loss):
     hold(plant, 0, mapping(press.path))
     assert mark_as_owner(plant, "--all").returncode == mark_as_owner(plant, "press").returncode == 0
+    # That copy is written in the background. It is the next daemon's only sign that it is not the first.
+    on_disk = plant.folder / "host/timescale"
+    wait_for(lambda: on_disk.exists() and any(on_disk.read_bytes()[:8]), 20, "the timescale on the disk")
     if loss != "seen":
         plant.kill(plant.daemon)
     for name in ["guest-press"] + ["daemon.lock", "timescale"] * ("folder" in loss):
