@@ -15,7 +15,7 @@ So all work in the folder is now done under `TickRelief`. If that work holds up 
 | Move admission to a thread of its own | It would need a boost of its own under a crowd, and each newcomer would wait for two wake-ups |
 | Send signs of life from a timer | Served guests would go unwatched, and the watchdog would mean nothing |
 
-**What is left.** A daemon that starts within such a crowd still queues before it is ready. See [the late boot](crowd-boots-late.md).
+**What is left.** A daemon that starts within such a crowd [still queues before it is ready](daemon-that-starts-in-a-crowd-is-ready-late.md). The fix was judged by a stand-in for systemd, which heard at most 0.49 s of silence in four boots of 590.
 
 **Cost.** One more thread, which wakes four times a second. A main thread that hangs in the folder is killed after 31 s, and not 1 s. Guests are served meanwhile, but none is admitted.
 

@@ -12,7 +12,7 @@ Those tenths pass in one sleep each, so a crowd's watchdogs wake a tenth as ofte
 
 **What it costs.** A thread that the kernel never releases looks the same. Its agent is killed only when the other threads have used that 0.1 s, and a successor would probably wait in the same place.
 
-**Seen again.** With this fix, and with 0.7.0 too, watchdogs killed agents in [one run each of 4,096](../reviews/cheap-round-figures.md#4096-guests), on a VM that lost minutes of CPU time to its host. That is not traced, and no test shows it.
+**Seen again.** With this fix, and with 0.7.0 too, watchdogs killed agents in [one run each of 4,096](../reviews/cheap-round-figures.md#4096-guests), on a VM that lost minutes of CPU time to its host. That is not traced, and [stays open](rounds-use-up-the-watchdogs-excuse.md).
 A later boot and pause of 4,096, with a line of log for each kill, had none on a quiet machine. Our guess is that the timing thread's rounds use up the 0.1 s while the main thread waits: in those runs an agent used 125 ms in 20 s.
 
 **Tests.** `Watchdog.SparesOneThatTheKernelKeepsWaiting` and `Watchdog.SparesOneThatBeginsItsSleepLateBecauseItWasKeptWaiting` failed before the fix. Two more show that an agent which hangs afterwards, or keeps waking in vain, is still killed.

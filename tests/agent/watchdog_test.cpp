@@ -15,6 +15,7 @@
 
 #include "common/base/kernel_clocks.h"
 #include "common/platform/scheduling.h"
+#include "support/known_bug.h"
 #include "support/quiet_fork.h"
 
 namespace cotime::rescue {
@@ -117,6 +118,22 @@ TEST(Watchdog, SparesOneThatBeginsItsSleepLateBecauseItWasKeptWaiting) {
     platform::sleep_for(kPatience / 2);
   };
   EXPECT_EQ(fatal_signal_in(work), SIGTERM);
+}
+
+// The other thread stands for the rounds, which go on meanwhile, and take a twentieth of a core.
+TEST(Watchdog, SparesOneThatTheKernelKeepsWaitingWhileItsRoundsGoOn) {
+  const auto work = [] {
+    const std::jthread rounds([](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        const Nanos end = read_clock(CLOCK_THREAD_CPUTIME_ID) + kPatience / 200;
+        while (read_clock(CLOCK_THREAD_CPUTIME_ID) < end) {
+        }
+        platform::sleep_for(kPatience / 10);
+      }
+    });
+    wait_in_the_kernel(100 * kPatience);
+  };
+  known_bug("rounds-use-up-the-watchdogs-excuse", fatal_signal_in(work) == SIGTERM);
 }
 
 TEST(Watchdog, KillsOneThatHangsAfterItWasKeptWaiting) {

@@ -15,6 +15,7 @@
 #include "daemon/standby/stepped_host.h"
 #include "protocol/transport/deadline_store.h"
 #include "support/access_trap.h"
+#include "support/known_bug.h"
 
 namespace cotime::stepped {
 namespace {
@@ -250,6 +251,21 @@ TEST_F(Stops, ThatTheKernelCannotSeeHideNoStepOfTheSystemClock) {
   from_each_place(Role::kDaemon, kTick,
                   {step(Role::kDaemon, 1ms, 1s, 30ms, HoldUp::kUnseen),
                    step(Role::kDaemon, 1ms, 1s, 30ms + kTick, HoldUp::kUnseen)});
+}
+
+TEST_F(Stops, ThatTheKernelCannotSeeCostNoStampItsTai) {
+  Host& host = boot(kRaw);
+  expect_tai(host);
+  const Story stall{"stall", [](Host& later) {
+                      later.stop(Role::kDaemon, HoldUp::kUnseen);
+                      later.run_for(30ms + kTick);
+                      later.go_on(Role::kDaemon);
+                      later.recover();
+                    }};
+  bool holds = true;
+  for (const Nanos end = host.clocks().now() + kTick; holds && host.step_until(end, Role::kDaemon);)
+    holds = holds_in_a_fork(stall, "the hypervisor stalled the daemon");
+  known_bug("unseen-stall-takes-a-stamps-tai", holds);
 }
 
 TEST_F(Stops, OfTheDaemonHideNoStepOfTheReference) {
