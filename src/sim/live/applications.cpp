@@ -43,6 +43,15 @@ bool loses_files(const Scenario& scenario, std::size_t guest) {
   });
 }
 
+// The daemon mends such a region at its next tick, and that ends a page which the rebooted guest has made by
+// then.
+bool scribbles(const Scenario& scenario, std::size_t guest) {
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    const auto* const rogue = event.as<Rogue>();
+    return rogue != nullptr && rogue->does == Rogue::Does::kScribble && event.guests[guest];
+  });
+}
+
 // It then cannot reach a page or a region that has been made anew.
 void give_up_files() {
   const rlimit none{};
@@ -89,7 +98,9 @@ void run_applications(const Setting& setting, std::size_t guest) {
   GuestSharedState& shared = setting.shared.guest(guest);
   if (!shared.logs_begun) {
     for (ReaderLog& log : logs) std::construct_at(&log, setting.shared.start, setting.scenario.length);
-    if (logs.size() > 1) logs.front().confined = loses_files(setting.scenario, guest);
+    // A confined reader is excused only from a loss that the scenario has dated.
+    if (logs.size() > 1)
+      logs.front().confined = loses_files(setting.scenario, guest) && !scribbles(setting.scenario, guest);
     shared.logs_begun = true;
   }
 

@@ -63,3 +63,16 @@ event = [{kind = "pause", counter = "frozen", at = 3.5754, until = 3.9685},
     with Lab(tmp_path, cores_for_a_run=2) as lab:
         run = lab.start("out", tmp_path / "in.toml").result()
     run.assert_held(known_bugs=[DISORDER_AFTER_LOSS])
+
+
+def test_a_later_loss_of_a_file_strands_no_reader_at_a_rogues_reboot(tmp_path):
+    """The reboots are spread over a tick of the daemon's, which ends the pages that they have made."""
+    rogues = "".join(f'{{kind = "rogue", does = "scribble", guests = "{guest}", at = {1 + guest / 24:.3f}, '
+                     f"until = {1.1 + guest / 24:.3f}}},\n" for guest in range(6))
+    (tmp_path / "in.toml").write_text(f"""seconds = 7
+guests = 6
+group = [{{reads_per_s = 2000}}]
+event = [{rogues}{{kind = "file", file = "region", fault = "deleted", at = 6, until = 6.01}}]""")
+    with Lab(tmp_path, cores_for_a_run=2) as lab:
+        run = lab.start("out", tmp_path / "in.toml").result()
+    run.assert_nothing_failed(known_bugs=[DISORDER_AFTER_LOSS])
