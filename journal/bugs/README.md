@@ -231,6 +231,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [The agent's own rounds use up its watchdog's excuse](rounds-use-up-the-watchdogs-excuse.md) | **open** |
 | [Guests that had long left made those beside controllers drop out](departed-guests-starve-those-beside-controllers.md) | fixed |
 | [On a steered reference, a crowd does not slow its rounds, and drops out](steered-crowd-never-slows-down.md) | fixed |
 | [Busy guests are late beside real-time loops of 80% or more, or at 64 to a core](busy-guests-beside-heavy-real-time-loops.md) | **open** |
@@ -279,6 +280,9 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [Lost notes hide the standby, or dismiss it](lost-notes-hide-the-standby.md) | **open** |
 | [A standby that starts while the daemon is dead serves nobody](unbriefed-standby-serves-nobody.md) | **open** |
 | [A new daemon takes the standby's old descriptors for an application's](standby-passes-for-an-application.md) | **open** |
+| [A stall of the host's own hypervisor can take a stamp's TAI for good](unseen-stall-takes-a-stamps-tai.md) | **open** |
+| [A daemon that starts within a booting crowd may outlast its unit's patience](daemon-that-starts-in-a-crowd-is-ready-late.md) | **open** |
+| [A daemon that finds no trace of the last one takes itself for the boot's first](slow-disk-passes-for-a-first-daemon.md) | **open** |
 | [Three ways to move a TSC are seen only afterwards](moved-tsc-is-seen-only-afterwards.md) | **proved limit** |
 | [A slew of the reference was served as sound, and saved as each guest's frequency](slew-is-served-and-saved.md) | **proved limit** |
 | [A correction that no chronyd confirms takes the guests' margin for a minute](unconfirmed-correction-takes-the-margin.md) | **proved limit** |
@@ -692,6 +696,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 |---|---|
 | [A restart of the daemon hides a fault of the reference from `CotimeReferenceBroken`](restart-hides-a-fault-from-its-alert.md) | **open** |
 | [A revert to a later snapshot of the same boot pages for old faults](revert-to-a-later-snapshot-pages.md) | **open** |
+| [`mark` and `status` can take 25 s while deleted regions are held](held-regions-slow-the-commands.md) | **open** |
 | [An alarm passed for a sign of life of a stopped daemon](alarm-passes-for-a-live-daemon.md) | fixed |
 | [An alert outlasted the cure that the runbook gave for it](alert-outlasts-its-cure.md) | fixed |
 | [Alerts took a stratum for a class, and a restored boot for a new one](alerts-compare-unlike-things.md) | fixed |
@@ -908,6 +913,7 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 | [A live report gave its start as 0](live-report-has-no-start.md) | fixed |
 | [The simulator let passing I/O errors excuse a lost calibration](passing-errors-excuse-a-lost-record.md) | fixed |
 | [Tests of the clock failed when their thread was held up](rig-takes-the-first-offer-for-granted.md) | fixed |
+| [The simulator blamed the product for a reader that it had confined](rogues-reboot-strands-a-confined-reader.md) | fixed |
 | [The judge took a machine that woke the guests on time for a herd](rounds-bunched-once-after-an-outage.md) | fixed |
 | [Under the sanitizers, tests ran their real-time loops on one core](sanitized-tests-shared-one-core.md) | fixed |
 | [The simulator blamed a second daemon that had rightly taken a new folder](second-daemon-takes-a-new-folder.md) | fixed |
