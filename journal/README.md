@@ -191,6 +191,7 @@ Most of these are in [reviews/](reviews). Each holds the product of its day agai
 - [The independent check](reviews/independent-check.md)
 - [An independent check of the standby](reviews/standby-check.md)
 - [The independent check of release 0.8.0](reviews/independent-check-of-0.8.0.md)
+- [What became of 0.8.0's chance failures and loosened checks](reviews/checks-after-0.8.0.md)
 - [Twenty separate machines](reviews/fleet.md)
 - [Soaking the live tests](reviews/soak.md)
 - [A second look at the ceiling: a soak, and its changed tests](reviews/ceiling-second-look.md)

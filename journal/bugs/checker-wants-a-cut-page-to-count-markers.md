@@ -10,3 +10,5 @@ The checker wanted a rise within 1 s of the marker. The readings of a run that p
 **Fix.** If the page was cut before the marker, the rise is due when the agent has had its time to mend that page. Every other marker keeps its 1 s. The test's faults and times are unchanged.
 
 **Test.** `test_only_a_page_that_is_already_cut_may_put_off_the_count_of_a_marker`, in tests/audit/test_excuses.py, plants a rise on each side of both limits.
+
+**A second reading** accepted this. It found that a region which is cut before a marker gives the same false breach, in 3 runs of 8 of a scenario that the tests do not have. That case is not mended.

@@ -44,5 +44,5 @@ A *second reader* is a tester who did not write the change. None of these tests 
 ## The first full run after the fixes
 
 It failed 4 tests of 544, in 22 minutes. Every tester had ended by then, and none had met these.
-The new rescuer spun at priority 99 for 0.4 s after each command of root's. That failed `control_sockets`, and starved the readers of `audit_release`, where it took five cores. Each fixer had run the tests of their own part, and neither of these two is the agent's.
-The other two were `live_random_faults` and `audit_upsets`. [The index of bugs](../bugs/README.md#the-simulator-and-the-tests) has their causes.
+The new [rescuer spun](../bugs/rescuer-spins-during-a-command.md) at priority 99 for 0.4 s after each command of root's. That failed `control_sockets`, and starved the readers of `audit_release`, where it took five cores. Each fixer had run the tests of their own part, and neither of these two is the agent's.
+The other two show on 0.8.0 too. `live_random_faults` was [the simulator's fault](../bugs/rogues-reboot-strands-a-confined-reader.md), and `audit_upsets` [the checker's](../bugs/checker-wants-a-cut-page-to-count-markers.md). A new tester read both changes, and accepted them.
