@@ -47,11 +47,13 @@ int real_clock(clockid_t clock, timespec* time) {
   return real(clock, time);
 }
 
-std::int64_t raw_now() {
+std::int64_t real_now(clockid_t clock) {
   timespec time{};
-  real_clock(CLOCK_MONOTONIC_RAW, &time);
+  real_clock(clock, &time);
   return time.tv_sec * kSecond + time.tv_nsec;
 }
+
+std::int64_t raw_now() { return real_now(CLOCK_MONOTONIC_RAW); }
 
 Line present_line() {
   for (;;) {
@@ -85,11 +87,13 @@ void adjust(const timex& values) {
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  if (clock != CLOCK_REALTIME && clock != CLOCK_TAI && clock != CLOCK_BOOTTIME)
-    return real_clock(clock, time);
+  // A kernel steers these two with the system clock. If they parted, the daemon would see a suspend.
+  const bool is_steady = clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME;
+  if (clock != CLOCK_REALTIME && clock != CLOCK_TAI && !is_steady) return real_clock(clock, time);
+  static const std::int64_t monotonic_ahead = real_now(CLOCK_MONOTONIC) - raw_now();
   const Line line = present_line();
   std::int64_t now = raw_now();
-  now += line.gain_at(now) + (clock == CLOCK_BOOTTIME ? 0 : line.stepped);
+  now += line.gain_at(now) + (is_steady ? monotonic_ahead : line.stepped);
   *time = {now / kSecond + (clock == CLOCK_TAI ? line.tai : 0), now % kSecond};
   return 0;
 }
