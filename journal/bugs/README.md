@@ -12,23 +12,23 @@ The [known issues](../../README.md#known-issues) and the [proved limits](../../d
 
 | part | open | limits | fixed or closed |
 |---|---|---|---|
-| [Proof, steering and entering SYNCED](#proof-steering-and-entering-synced) | 2 | 7 | 35 |
-| [Order across jumps and markers](#order-across-jumps-and-markers) | 1 | 5 | 46 |
-| [Lost files, and handles that follow](#lost-files-and-handles-that-follow) | 4 | 7 | 23 |
-| [Epochs and consent](#epochs-and-consent) | 0 | 0 | 35 |
-| [Scheduling, crowds and real-time neighbours](#scheduling-crowds-and-real-time-neighbours) | 7 | 1 | 23 |
-| [The daemon: its reference, its regions and the standby](#the-daemon-its-reference-its-regions-and-the-standby) | 2 | 4 | 23 |
-| [UTC, TAI and system clocks](#utc-tai-and-system-clocks) | 1 | 7 | 28 |
-| [The library: waits, cycles and Python](#the-library-waits-cycles-and-python) | 2 | 1 | 33 |
-| [`cotime run`](#cotime-run) | 5 | 3 | 46 |
-| [Calibration and state disks](#calibration-and-state-disks) | 0 | 1 | 38 |
-| [Event logs and the audit](#event-logs-and-the-audit) | 2 | 10 | 106 |
-| [Status, the doctor, metrics and alerts](#status-the-doctor-metrics-and-alerts) | 0 | 0 | 35 |
-| [Virtual machines: devices, hooks, marks and `qualify`](#virtual-machines-devices-hooks-marks-and-qualify) | 4 | 1 | 68 |
+| [Proof, steering and entering SYNCED](#proof-steering-and-entering-synced) | 10 | 5 | 38 |
+| [Order across jumps and markers](#order-across-jumps-and-markers) | 2 | 3 | 47 |
+| [Lost files, and handles that follow](#lost-files-and-handles-that-follow) | 7 | 4 | 23 |
+| [Epochs and consent](#epochs-and-consent) | 0 | 0 | 36 |
+| [Scheduling, crowds and real-time neighbours](#scheduling-crowds-and-real-time-neighbours) | 9 | 1 | 30 |
+| [The daemon: its reference, its regions and the standby](#the-daemon-its-reference-its-regions-and-the-standby) | 7 | 4 | 36 |
+| [UTC, TAI and system clocks](#utc-tai-and-system-clocks) | 8 | 4 | 46 |
+| [The library: waits, cycles and Python](#the-library-waits-cycles-and-python) | 4 | 0 | 38 |
+| [`cotime run`](#cotime-run) | 10 | 2 | 57 |
+| [Calibration and state disks](#calibration-and-state-disks) | 0 | 1 | 42 |
+| [Event logs and the audit](#event-logs-and-the-audit) | 9 | 3 | 119 |
+| [Status, the doctor, metrics and alerts](#status-the-doctor-metrics-and-alerts) | 3 | 0 | 39 |
+| [Virtual machines: devices, hooks, marks and `qualify`](#virtual-machines-devices-hooks-marks-and-qualify) | 8 | 1 | 77 |
 | [Permissions and other users](#permissions-and-other-users) | 0 | 1 | 18 |
-| [Packages, units and upgrades](#packages-units-and-upgrades) | 0 | 0 | 31 |
-| [The simulator and the tests](#the-simulator-and-the-tests) | 0 | 0 | 28 |
-| all 694 | 30 | 48 | 616 |
+| [Packages, units and upgrades](#packages-units-and-upgrades) | 1 | 0 | 35 |
+| [The simulator and the tests](#the-simulator-and-the-tests) | 2 | 0 | 31 |
+| all 821 | 80 | 29 | 712 |
 
 Within a part, the bugs that remain come first, and the rest are in the order of their files' names. A bug that crosses parts is listed once.
 
@@ -328,7 +328,9 @@ Within a part, the bugs that remain come first, and the rest are in the order of
 
 | bug | state |
 |---|---|
+| [`cotime doctor --cell` is late to see a jump of the time server](doctor-lags-a-jump-of-the-server.md) | **open** |
 | [A leap second that the kernel applies over 7.8 ms late can leave a gap in TAI](late-leap-leaves-a-gap-in-tai.md) | **open** |
+| [A card that is read only every 2 s loses GLOBAL now and then](seldom-read-card-loses-global.md) | **open** |
 | [A kernel timestamp from between two steps can get a false bound](bridge-cannot-see-between-steps.md) | **proved limit** |
 | [After a step ahead and its correction, a bridge gives no bound for the length of the step](bridge-doubts-skipped-times.md) | **proved limit** |
 | [A fed guest's system clock does not always leap with its host's](fed-guest-leaps-apart-from-its-host.md) | **open** |
